@@ -26,3 +26,10 @@ async def test_body_whose_connection_closed_before_the_first_read_is_refused():
     reader = aiohttp.StreamReader(Mock(connected=False), 2**16, loop=asyncio.get_running_loop())
     with pytest.raises(RefusedError, match="ended 1 bytes early"):
         await anext(read_chunks(SimpleNamespace(content=reader), 1))
+
+
+async def test_buffered_reads_are_processed_as_one_chunk():
+    reader = aiohttp.StreamReader(Mock(), 2**16, loop=asyncio.get_running_loop())
+    for data in (b"a", b"b"):
+        reader.feed_data(data)
+    assert [chunk async for chunk in read_chunks(SimpleNamespace(content=reader), 2)] == [b"ab"]

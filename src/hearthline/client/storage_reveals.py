@@ -32,6 +32,7 @@ from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
+from hearthline.timing import ABANDON_TIMEOUT_S
 
 _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
 _MAX_INTERVAL_FACTOR = 5
@@ -130,8 +131,13 @@ class RevealUpload:
 
     def _start_transfer(self) -> None:
         transfer = _Transfer(self._names[0])
-        self._record_event(transfer.name, "started")
         self._names.rotate(-1)
+        if any(
+            other.name == transfer.name and self._is_irreplaceable(other)
+            for other in self._transfers.values()
+        ):
+            return  # the node would drop the earlier upload
+        self._record_event(transfer.name, "started")
         is_duplicate = any(other.is_complete for other in self._transfers.values())
         self._transfer_count += not is_duplicate
         count, query = self._transfer_count, ""
@@ -194,8 +200,9 @@ class RevealUpload:
             else:  # a slow node fails a probe like a dead one, so two stay: the newer at a tie
                 tasks = sorted(tasks, key=lambda task: self._transfers[task].sent_size)[:-2]
             for task in tasks:
-                cancel_task(task)
-                del self._transfers[task]
+                if not self._is_irreplaceable(self._transfers[task]):
+                    cancel_task(task)
+                    del self._transfers[task]
             if end_s == math.inf:
                 return
             # If a second node is too slow as well, the cause is the sender's own link.
@@ -206,6 +213,11 @@ class RevealUpload:
             ):
                 self._has_compared_rates = True
                 return
+
+    def _is_irreplaceable(self, transfer: _Transfer) -> bool:
+        """Return whether a busy node may have timely bytes of `transfer`, and new ones are late."""
+        deadline_s = self._deadline_s
+        return transfer.start_s <= deadline_s < time.monotonic() < deadline_s + ABANDON_TIMEOUT_S
 
     def _has_time_to_move(self) -> bool:
         """Return whether the interval and the timeout of a probe end before the deadline."""

@@ -6,8 +6,11 @@ from typing import Any
 import aiofastnet
 import uvloop
 
-# In records; the default is 16. Every connection keeps two such buffers, also an unread one.
-_TLS_BUFFER_SIZE = 2 * (2**14 + 64)
+# The default is 16 records. Every connection keeps both buffers, also an unread one, but smaller
+# ones make reveals late on a busy machine: journal/bugs/k7-busy-node-delays-reveals.md.
+_TLS_RECORD_SIZE = 2**14 + 64
+_TLS_SEND_BUFFER_SIZE = 4 * _TLS_RECORD_SIZE
+_TLS_RECEIVE_BUFFER_SIZE = 2 * _TLS_RECORD_SIZE
 
 
 def create_server_loop() -> asyncio.AbstractEventLoop:
@@ -19,7 +22,8 @@ def create_server_loop() -> asyncio.AbstractEventLoop:
 
     async def accept_socket(*arguments: Any, **options: Any) -> Any:
         if options.get("ssl"):
-            options["ssl_incoming_bio_size"] = options["ssl_outgoing_bio_size"] = _TLS_BUFFER_SIZE
+            options["ssl_incoming_bio_size"] = _TLS_RECEIVE_BUFFER_SIZE
+            options["ssl_outgoing_bio_size"] = _TLS_SEND_BUFFER_SIZE
         return await aiofastnet.connect_accepted_socket(loop, *arguments, **options)
 
     loop = aiofastnet.loop_factory(uvloop.new_event_loop)()

@@ -38,7 +38,7 @@ async def read_chunks(request: web.Request, size: int) -> AsyncGenerator[bytes, 
             reader.set_exception(None)  # type: ignore[arg-type]
         try:
             async with asyncio.timeout(timeout_s):
-                chunk, _ = await reader.readchunk()
+                chunk = await reader.readany()  # joins the small reads of a TLS connection
         except TimeoutError:
             if reader.exception() or not (chunk := reader.read_nowait()):
                 message = f"the body stalled or is slower than {MIN_BYTES_PER_S} bytes/s"

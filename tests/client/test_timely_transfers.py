@@ -1,0 +1,43 @@
+"""After the deadline, a client must not replace a timely upload to a busy node."""
+
+import asyncio
+import time
+from collections import Counter
+from types import SimpleNamespace
+
+import pytest
+
+from hearthline.client import storage_reveals
+from hearthline.client.storage_reveals import RevealUpload, UploadState
+from hearthline.protocol.crypto import Signed
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.messages import Reveal
+
+DATA = b"update"
+
+
+@pytest.mark.parametrize("names", [["busy"], ["busy", "idle"]])
+async def test_timely_transfer_is_neither_cancelled_nor_restarted(monkeypatch, names):
+    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 0.01)
+    monkeypatch.setattr(storage_reveals, "ABANDON_TIMEOUT_S", 600, raising=False)
+    counts, is_read = Counter(), asyncio.Event()
+
+    async def send_request(name, method, path, result_type, **options):
+        counts[name, method] += 1
+        if counts.total() == 1:  # the deadline passes during the first transfer
+            upload._deadline_s = time.monotonic()
+        if method == "GET":
+            if counts.total() > 10:
+                is_read.set()
+            return UploadState(len(DATA) if name == "idle" else 0, True, True)
+        assert b"".join([chunk async for chunk in options["data"]]) == DATA
+        await is_read.wait()
+        if name == "busy" and counts[name, method] == 1:
+            return "receipt"
+        await asyncio.sleep(1)
+        raise RefusedError(ErrorCode.REVEAL_LATE, "the deadline passed")
+
+    message = Signed(Reveal(1, "0" * 64, len(DATA), "0" * 64), "0" * 64, "0" * 128)
+    transport = SimpleNamespace(send_request=send_request)
+    upload = RevealUpload(transport, message, DATA, names)
+    assert await upload.obtain_receipt() == "receipt"
