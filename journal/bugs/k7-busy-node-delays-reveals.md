@@ -1,4 +1,4 @@
-# K7: a busy storage node made reveals late (partly fixed)
+# K7: a busy storage node made reveals late
 
 **Found by** one `bench` run of 0.3.0 with 200 workers, 20 validators and two of five coordinators crashing, which lost 17%
 of the honest updates. Its command and logs were not kept, so it is an inference that it had the cause below.
@@ -31,11 +31,32 @@ sender, so the last one arrived late. A node also answered `overloaded` and sent
 **Fix.** After a commit, the node enlarges that connection's receive buffer to a whole update. The kernel then takes and stamps
 the reveal without the process. A node does not redirect a reveal for lack of capacity if it already has the bytes.
 
-**Still open.** The load generators pass the last reveals to their sockets up to 0.5 s late, and the last is due 0.25 s before
-the deadline. Those of 0.3.0 lagged less, so this scenario loses more than it did then. Why is unknown; it predates this fix.
-The servers' smaller TLS buffers are an untested guess.
+**A regression against 0.3.0** remained, with two further causes.
+
+- The fix of `unread-downloads-hang-round.md` had cut the servers' TLS buffers to two records, so nodes sent, hashed and
+  buffered 32 KiB at a time. On shared cores, more probes then failed, and the load generators spent their time on new
+  handshakes. The old sizes exceed that fix's limit of 300 kB per unread response. A node now sends four records at once,
+  and processes all buffered bytes of a body as one chunk.
+- After the deadline, a client cancelled its timely upload to a node that had failed a probe, or restarted it there, and so kept
+  only late ones. It now keeps that upload for 15 s after the deadline.
+
+| Code | TLS records to send, to receive | Late reveals of about 200 |
+|---|---|---|
+| 0.3.0 | 8, 16 | 7, 7 |
+| Before | 2, 2 | 47, 74 (t), 54 |
+| | 8, 16 (435 kB per unread response) | 3, 1, 2 |
+| | 2, 16 | 57 (t) |
+| | 8, 2 | 24 |
+| Joined chunks | 2, 2 | 16 (t), 40 |
+| Joined chunks | 8, 2 (up to 315 kB) | 7, 11 |
+| **Joined chunks and the client's change** | **4, 2** | **15** |
+
+In runs with (t), a generator still trained in the reveal window, so later runs had commit windows of 85-100 s. Of the last
+row's 15, the generators passed 14 to their sockets after the deadline, and one 18 ms before it. They lack CPU time: the
+validators take a third of the four cores despite their niceness.
 
 **Limits and cost.** The buffer is bounded by `net.ipv4.tcp_rmem`, which by default holds a few MB, and a reveal on another
 connection does not get it. Unread reveals use kernel memory. Not measured.
 
-**Test.** `tests/storage/test_receive_buffers.py`
+**Tests.** `tests/storage/test_receive_buffers.py`, `tests/client/test_timely_transfers.py`, and
+`tests/storage/test_bodies.py::test_buffered_reads_are_processed_as_one_chunk`. The size of the send buffer has none.
