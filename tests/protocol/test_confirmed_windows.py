@@ -159,6 +159,22 @@ def test_second_restart_of_a_majority_repeats_the_reveal_window_again():
     assert record.header.deadlines.reveal_deadline_ms == restarts_ms[1] + TICK_MS + REVEAL_WINDOW_MS
 
 
+@pytest.mark.parametrize(
+    ("interval_ms", "was_only_paused", "is_repeated"),
+    [(10_000, True, False), (10_000, False, True), (1000, True, True)],
+)
+def test_only_pauses_that_are_far_apart_do_not_add_up(interval_ms, was_only_paused, is_repeated):
+    machine = open_round(reveal_window_ms=50_000)
+    for now_ms, names in ((15_000, NAMES[:3]), (15_000 + interval_ms, NAMES[3:6])):
+        advance_to(machine, now_ms)
+        reports = [
+            HeartbeatEntry(name, now_ms, True, was_only_paused=was_only_paused) for name in names
+        ]
+        machine.apply_batch(Batch(now_ms, reports))
+    advance_to(machine, 30_000)
+    assert bool(machine.get_status().extension_ms) is is_repeated
+
+
 def test_second_silence_of_a_majority_repeats_the_reveal_window_again():
     def build_heartbeat(name, now_ms):
         if not (12_000 < now_ms < 18_000 or 22_000 < now_ms < 28_000):

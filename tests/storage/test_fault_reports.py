@@ -40,3 +40,12 @@ def test_only_a_pause_that_begins_by_the_deadline_is_reported(
         now_ms, used_ms = now_ms + stall_ms, cpu_ms
     heartbeats._send_due_heartbeat()
     assert heartbeats._send_heartbeat.call_args.args[1].has_lost_uploads is is_reported
+    is_operation_slow = stall_ms > context.parameters.storage_timeout_ms  # a fault of its own
+    entry = heartbeats._send_heartbeat.call_args.args[1]
+    assert entry.was_only_paused is (is_reported and not is_operation_slow)
+
+    for error in ("disk error", None):
+        now_ms, context.store.disk.error = now_ms + 1000, error
+        heartbeats._send_due_heartbeat()
+    entry = heartbeats._send_heartbeat.call_args.args[1]
+    assert entry.has_lost_uploads and not entry.was_only_paused

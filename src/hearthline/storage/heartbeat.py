@@ -53,6 +53,7 @@ class HeartbeatLogger:
         self._drained_ms = 0  # what the log knows, or will when the latest heartbeat arrives
         self._sent_ms = 0  # likewise
         self._loss_count, self._logged_loss_count = 1, 0  # a restart may lose uploads
+        self._last_fault_number = 1  # `_loss_count` after the latest loss that was no pause
         self._stored_round_number = max(
             seen_round_number, *(item.round_number for item in context.store.list_locations())
         )
@@ -88,8 +89,8 @@ class HeartbeatLogger:
         finally:
             duration_ms = self._fault_clock.read_time_ms() - start_ms
             has_failed |= duration_ms > context.parameters.storage_timeout_ms
-            if self.unlogged_arrivals_ms.pop(key) <= self.deadline_ms:
-                self._loss_count += has_failed
+            if self.unlogged_arrivals_ms.pop(key) <= self.deadline_ms and has_failed:
+                self._record_fault()
 
     def check_connection(self) -> None:
         """Refuse if no heartbeat has been logged for longer than a failover takes."""
@@ -115,7 +116,7 @@ class HeartbeatLogger:
         """Start a heartbeat if one is due, and return the seconds until the next check."""
         context, status = self._context, self._context.status
         if context.store.disk.error is not None or not context.is_member:
-            self._loss_count += 1
+            self._record_fault()
             return POLL_INTERVAL_S
         now_ms = (context.coordinator.get_max_pool_time_ms() or 0) - NEAR_LATENCY_MS
         self._loss_count += self._detect_pause(now_ms)
@@ -138,14 +139,23 @@ class HeartbeatLogger:
             self._sent_s, self._drained_ms = time.monotonic(), drained_ms
             self._sent_ms = max(0, now_ms)
             has_lost_uploads = self._loss_count > self._logged_loss_count
+            has_fault = self._last_fault_number > self._logged_loss_count
             round_number = max(status.round_number, self._stored_round_number)
             entry = HeartbeatEntry(
-                context.name, drained_ms, has_lost_uploads, round_number, self._sent_ms
+                context.name,
+                drained_ms,
+                has_lost_uploads,
+                round_number,
+                self._sent_ms,
+                was_only_paused=has_lost_uploads and not has_fault,
             )
             context.start_task(self._send_heartbeat(reveals, entry, self._loss_count))
         if is_awaited:
             return min(POLL_INTERVAL_S, max(TRANSFER_POLL_S, (deadline_ms + 1 - now_ms) / 1000))
         return POLL_INTERVAL_S
+
+    def _record_fault(self) -> None:
+        self._loss_count = self._last_fault_number = self._loss_count + 1
 
     def _detect_pause(self, now_ms: int) -> bool:
         """Return whether a pause that began by the deadline has just ended.

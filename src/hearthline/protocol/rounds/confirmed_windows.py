@@ -1,10 +1,11 @@
 """The windows of protocol version 4, which end on evidence and not on time alone."""
 
 from collections.abc import Collection
+from copy import deepcopy
 
 from hearthline.protocol.parameters import compute_write_quorum
 from hearthline.protocol.records import ExtensionCause, Phase, RoundOpening
-from hearthline.protocol.rounds.storage_health import StorageHealth
+from hearthline.protocol.rounds.storage_health import HeartbeatState, StorageHealth
 from hearthline.protocol.rounds.windows import Windows, compute_retry_margin_ms
 
 MAX_REPEATED_WINDOWS = 4  # without a limit, outages that recur within a window would end no round
@@ -26,7 +27,7 @@ class ConfirmedWindows(Windows):
         self._confirming_nodes: set[str] = set()
         self._interrupted_nodes: set[str] = set()
         self._lost_upload_counts: dict[str, int] = {}  # at the send-by time
-        self._initial_lost_upload_counts: dict[str, int] = {}  # when the reveal window last began
+        self._initial_nodes: dict[str, HeartbeatState] = {}  # when the reveal window last began
         self._log_downtime_ms = 0  # after the send-by time of the commit window
         self._repeated_ms = 0  # the parts of the reveal window that outages have repeated
         self._unobserved_ms = 0  # log gaps after the send-by time, which heartbeat ages omit
@@ -76,14 +77,13 @@ class ConfirmedWindows(Windows):
         may_repeat = self._phase is Phase.REVEAL and (
             self._repeated_ms < MAX_REPEATED_WINDOWS * self._window_ms
         )
-        if may_repeat:  # restarted nodes have lost partial uploads, which may need the whole window
-            counts = self._initial_lost_upload_counts.items()
-            failed_nodes.update(name for name, _ in counts - self._get_lost_upload_counts().items())
+        if may_repeat:
+            failed_nodes.update(self._list_disrupted_nodes(end_ms))
         if not (has_quorum := self._is_quorum(self._storage.nodes.keys() - failed_nodes)):
             window_start_ms = self._deadline_ms - self._window_ms
             if may_repeat:
                 self._repeated_ms += max(0, start_ms - window_start_ms)
-                self._initial_lost_upload_counts = self._get_lost_upload_counts()
+                self._initial_nodes = deepcopy(self._storage.nodes)
                 start_ms = window_start_ms
             elif self._had_write_quorum:  # the outage began with the last heartbeat
                 start_ms = max(window_start_ms, start_ms - timeout_ms)
@@ -100,7 +100,7 @@ class ConfirmedWindows(Windows):
         if self._phase is Phase.REVEAL:
             self._phase = Phase.SCORE
             return
-        self._phase, self._initial_lost_upload_counts = Phase.REVEAL, self._get_lost_upload_counts()
+        self._phase, self._initial_nodes = Phase.REVEAL, deepcopy(self._storage.nodes)
         self._commit_close_ms = now_ms + self._margin_ms // 4
         if delay_ms > self._margin_ms:  # no worker could reveal in that part of its window
             had_log_gap = self._drain_idle_ms < delay_ms
@@ -147,6 +147,21 @@ class ConfirmedWindows(Windows):
 
     def _get_lost_upload_counts(self) -> dict[str, int]:
         return {name: node.lost_upload_count for name, node in self._storage.nodes.items()}
+
+    def _list_disrupted_nodes(self, now_ms: int) -> list[str]:
+        """Return the nodes that lost partial uploads in this reveal window, or have just resumed.
+
+        Lost uploads may need the whole window. A pause loses none, but a log gap can have hidden
+        that it overlapped with others.
+        """
+        since_ms = now_ms - self._parameters.storage_timeout_ms
+        return [
+            name
+            for name, initial in self._initial_nodes.items()
+            if (node := self._storage.nodes.get(name)) is None
+            or node.lost_upload_count - initial.lost_upload_count
+            > (node.pause_count - initial.pause_count if node.pause_end_ms < since_ms else 0)
+        ]
 
     def _get_nodes_past_deadline(self) -> set[str]:
         """Return the nodes that have reached the log since the reveal deadline."""
