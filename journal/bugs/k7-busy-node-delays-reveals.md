@@ -1,4 +1,4 @@
-# K7: a busy storage node made reveals late
+# K7: a busy storage node made reveals late (partly fixed)
 
 **Found by** one `bench` run of 0.3.0 with 200 workers, 20 validators and two of five coordinators crashing, which lost 17%
 of the honest updates. Its command and logs were not kept, so it is an inference that it had the cause below.
@@ -49,11 +49,16 @@ the reveal without the process. A node does not redirect a reveal for lack of ca
 | | 8, 2 | 24 |
 | Joined chunks | 2, 2 | 16 (t), 40 |
 | Joined chunks | 8, 2 (up to 315 kB) | 7, 11 |
-| **Joined chunks and the client's change** | **4, 2** | **15** |
+| **Joined chunks and the client's change** | **4, 2** | **15, 52** |
 
 In runs with (t), a generator still trained in the reveal window, so later runs had commit windows of 85-100 s. Of the last
-row's 15, the generators passed 14 to their sockets after the deadline, and one 18 ms before it. They lack CPU time: the
-validators take a third of the four cores despite their niceness.
+row's 67, the generators passed 61 to their sockets after the deadline, and the others at most 29 ms before it. They lack CPU time: the
+validators take about a third of the four cores despite their niceness.
+
+**Still open.** Only the buffers of 0.3.0 removed the regression in every run, and they fail the test of the memory limit. Four
+records and joined chunks have not been shown to help. Not tried: large buffers only for peers and for connections that have
+committed; aiofastnet fixes their size when it accepts a connection. Expected to fail, and shows only the small reads:
+`tests/local/test_event_loop.py`.
 
 **Limits and cost.** The buffer is bounded by `net.ipv4.tcp_rmem`, which by default holds a few MB, and a reveal on another
 connection does not get it. Unread reveals use kernel memory. Not measured.

@@ -24,7 +24,7 @@ not enough. Two runs each, in kB per response:
 | 4, 4 | 16 KiB | 271, 277 |
 | **2, 2** | **16 KiB** | **239, 244** |
 
-The send buffer now has four records, because two [made reveals late](k7-busy-node-delays-reveals.md).
+Small buffers [make reveals late](k7-busy-node-delays-reveals.md) on a busy machine. The send buffer now has four records.
 
 **Cost.** `benchmarks.storage_throughput` with 10 MB updates took 197, 212 and 207 CPU ms per reveal with the smaller TLS buffers, and
 198, 203 and 196 without, in alternating runs on a shared machine. Not measured: beyond 256 concurrent downloads, chunks cost more CPU time, and
