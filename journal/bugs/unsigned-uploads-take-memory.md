@@ -1,0 +1,14 @@
+# Each unsigned upload briefly takes 0.25 MiB (open)
+
+- **Found by:** a tester who did not write the code.
+- **How it showed:** 2,000 simultaneous unsigned uploads added 412-550 MiB to a storage node.
+- **Cause:** The event loop reads up to 256 KiB of every socket before any handler can refuse its request.
+- **Failed attempt:** As an `asyncio.BufferedProtocol`, the server read 16 KiB of a new request, paused the socket until the
+  handler started, and discarded a refused body on arrival. For 1,000 refused bodies of 200 kB, the added memory fell from 198
+  to 25 MiB, and under TLS from 240 to 53 MiB. Receiving 1 GB under TLS took 1.49-1.73 s of CPU instead of 1.36-1.40 s.
+- **Why it was dropped:** In one run of the storage tests, `test_bytes_that_a_paused_node_received_in_time_are_timely` lost a
+  timely reveal under TLS, a test of a paused node saw a deadline move, and a test hung, apparently the burst of reveals under
+  TLS. All three passed in one run without the change, under another load. The cause was not found, and a lost reveal is worse
+  than this memory.
+- **Test:** Expected to fail:
+  `tests/storage/test_open_storage_bugs.py::test_memory_of_unsigned_uploads_does_not_grow_with_their_count`
