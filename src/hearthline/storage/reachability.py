@@ -1,17 +1,22 @@
-"""Probes a node's own public URL, which can fail while its heartbeats still reach the log."""
+"""Probes a node's own URL and its peers, which can fail while its heartbeats still reach the log."""
 
 import asyncio
 import contextlib
 import logging
 from pathlib import Path
 
-from hearthline.client.failover import REQUEST_ERRORS
+from hearthline.client.failover import (
+    REQUEST_ERRORS,
+    FailoverOperation,
+    FailoverPolicy,
+    NodeRequest,
+)
 from hearthline.client.storage_reveals import UploadState
-from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
-from hearthline.timing import CHECK_INTERVAL_S
+from hearthline.timing import CHECK_INTERVAL_S, STALL_TIMEOUT_S
 
 _PROBE_PATH = f"/v1/reveals/0/{'0' * 64}"  # a route that every proxy must forward
 
@@ -22,6 +27,26 @@ def _read_url(path: Path) -> bytes:
     with contextlib.suppress(OSError):
         return path.read_bytes()
     return b""
+
+
+async def probe_write_quorum(context: NodeContext) -> None:
+    """Refuse unless enough of the other live hosts answer to form a write quorum with this node."""
+    peers = context.peers
+    live_names = [name for name in peers.urls if name not in peers.health.down_names]
+    names = peers.placement.spread_nodes([context.name, *peers.sort_by_distance(live_names)])
+    names = [name for name in names if name != context.name]
+
+    async def run_attempt(attempt: NodeRequest) -> None:
+        try:
+            await peers.send_request(attempt.name, "GET", _PROBE_PATH, UploadState)
+        except RefusedError as error:
+            if error.code is ErrorCode.UNAVAILABLE:  # any other refusal shows a working link
+                raise
+
+    if count := min(context.write_quorum - 1, len(names)):
+        policy = FailoverPolicy(STALL_TIMEOUT_S, required_count=count, is_urgent=True)
+        operation = FailoverOperation(names, run_attempt, policy, peers.health)
+        await operation.collect_results("a write quorum of storage nodes")
 
 
 class ReachabilityMonitor:

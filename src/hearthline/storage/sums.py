@@ -25,6 +25,7 @@ from hearthline.storage.bodies import VectorParser, check_body_size
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk import PartialFile
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
+from hearthline.storage.reachability import probe_write_quorum
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.transfers import TransferQueue
 
@@ -133,6 +134,7 @@ class SumReceiver:
             self._upload_limit.acquire_slot((message.key, claim.round_number, claim.task_id)),
             context.store.disk.create_partial_file(0) as file,
         ):
+            probe = context.start_task(probe_write_quorum(context))
             writer = SumWriter(context.genesis.model, seeds.checksum, claim, file)
             async with contextlib.aclosing(
                 self._transfers.read_chunks(request, claim.size)
@@ -141,6 +143,7 @@ class SumReceiver:
                     writer.add_chunk(chunk)
                     await file.drain()
             entry = writer.build_entry(message, context.name)
+            await probe  # a node that its peers cannot reach must not hold the only copy
             kind = BlobKind.RELAYED if claim.divisor else BlobKind.SUM
             await context.store.add_file(file, Location(kind, claim.round_number))
             times_ms["stored"] = context.coordinator.get_pool_time_ms()

@@ -1,0 +1,19 @@
+"""A storage node that reaches coordinators and validators, but no other storage node."""
+
+from hearthline.protocol.arithmetic.tensors import encode_sum
+from tests.support.refusals import get_refusal_code
+from tests.support.storage_cluster import run_proxied_cluster
+
+
+async def test_node_without_a_write_quorum_does_not_hold_the_only_copy_of_a_sum(tmp_path):
+    async with run_proxied_cluster(tmp_path) as cluster:
+        await cluster.reveal_before_seal(1)
+        task = await anext(cluster.answer_tasks())
+        data = encode_sum(await cluster.compute_sum(task))
+        proxies = [cluster.proxies[name] for name in cluster.names[1:]]
+        for proxy in proxies:
+            proxy.is_forwarding.clear()
+        upload = cluster.put_message("storage-0", "/v1/sums", cluster.sign_sum(task, data), data)
+        assert await get_refusal_code(upload) == "unavailable"
+        proxies[0].is_forwarding.set()
+        await cluster.put_message("storage-0", "/v1/sums", cluster.sign_sum(task, data), data)
