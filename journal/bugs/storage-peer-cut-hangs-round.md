@@ -5,7 +5,7 @@
 - **Cause:** A sum has one copy. The node kept accepting sums and sending heartbeats, but could store no second copy of the model,
   and the others could fetch no sum. A reissued sum went to the same node.
 - **Fix:** While it receives a sum, a node probes its live peers, and logs the sum only once a write quorum has answered. The validator
-  otherwise fails over. The tester's script then had a final round 17 s after the cut, in one run.
+  otherwise fails over. The tester's script then had a final round 17 s and 23 s after the cut, in two runs.
 - **Other attempts:** A probe timeout of 1.5 s was dropped: general slowness would have caused repeated uploads. Stopping heartbeats was
   not built, since silence near a deadline counts as an outage.
 - **Cost:** One small request to a peer for each sum, concurrent with its upload; not measured.

@@ -1,4 +1,4 @@
-"""Probes a node's own URL and its peers, which can fail while its heartbeats still reach the log."""
+"""Probes a node's own URL and peers, which can fail while its heartbeats still reach the log."""
 
 import asyncio
 import contextlib
