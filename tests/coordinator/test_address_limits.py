@@ -23,10 +23,13 @@ async def test_anonymous_keys_store_a_bounded_number_of_addresses(cluster):
     store_addresses(cluster, (f"{index:064x}" for index in range(MAX_UNREWARDED_ADDRESS_COUNT - 1)))
     for _ in range(2):  # a repeated request adds no row
         await submit_address(cluster, derive_key("anonymous"), "address")
+    await cluster.commit_round(1)  # without a reveal, so the key's ledger entry has no reward
+    await cluster.finish_round()
     key = derive_key("worker")
+    assert (await cluster.client.get_account(get_public_key(key))).entries
     assert await get_refusal_code(submit_address(cluster, key, "address")) == "pool_full"
     await submit_address(cluster, cluster.validator_keys[0], "address")
-    while not (await cluster.client.get_account(get_public_key(key))).balance:
+    while not (await cluster.client.get_account(get_public_key(key))).vested:
         await cluster.run_round(1)
     await submit_address(cluster, key, "address")
 
@@ -38,3 +41,14 @@ async def test_further_changes_of_one_key_need_a_reward_each(cluster):
         await submit_address(cluster, key, "address", number)
         assert await get_refusal_code(submit_address(cluster, key, "b", number + 1)) == "pool_full"
         await cluster.run_round()
+
+
+async def test_round_without_a_reward_frees_no_row(cluster):
+    key = derive_key("worker")
+    store_addresses(cluster, [get_public_key(key)] * (MAX_UNREWARDED_ADDRESS_COUNT - 1))
+    await cluster.commit_round(1)
+    await cluster.finish_round()
+    assert await get_refusal_code(submit_address(cluster, key, "b", 10**6)) == "pool_full"
+    await submit_address(cluster, derive_key("anonymous"), "b")
+    other_key = derive_key("anonymous", 1)
+    assert await get_refusal_code(submit_address(cluster, other_key, "b")) == "pool_full"

@@ -9,12 +9,12 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.ledger.accounts import Account
 
 # Every address change stays in the database and in each snapshot.
-MAX_UNREWARDED_ADDRESS_COUNT = 50_000  # of all keys without a ledger entry
-FREE_ADDRESS_CHANGE_COUNT = 100  # of one key; each further one needs a new ledger entry
+MAX_UNREWARDED_ADDRESS_COUNT = 50_000  # of all keys without vested pay
+FREE_ADDRESS_CHANGE_COUNT = 100  # of one key; each further one needs newly vested pay
 _MATCH_TIMEOUT_S = 0.1  # of the process's CPU time; a pattern that backtracks may need years
-_COUNT_UNREWARDED = (
-    "SELECT count(*) FROM address_changes WHERE key NOT IN (SELECT key FROM accounts)"
-)
+_COUNT_UNREWARDED = """
+SELECT count(*) FROM address_changes LEFT JOIN accounts USING (key) WHERE coalesce(vested, 0) = 0
+"""
 
 
 def compile_address_pattern(pattern: str) -> regex.Pattern[str]:
@@ -44,21 +44,21 @@ async def check_address_format(address: str, pattern: str) -> None:
 
 def check_address_limits(connection: Connection, account: Account) -> None:
     """Refuse a further address of `account` unless its work or stake, or a free row, covers it."""
-    if not (account.entries or account.stake):
+    if not (account.vested or account.stake):
         (unrewarded_count,) = connection.execute(_COUNT_UNREWARDED).fetchone()
         if unrewarded_count >= MAX_UNREWARDED_ADDRESS_COUNT:
             raise RefusedError(
                 ErrorCode.POOL_FULL,
                 f"the pool stores {MAX_UNREWARDED_ADDRESS_COUNT:,} payout addresses of keys "
-                "without a reward; set this one after the key's first reward, which waits for it",
+                "without vested pay; set this one once the key has some, which waits for it",
             )
     query = "SELECT count(*), max(after_round) FROM address_changes WHERE key = ?"
     change_count, change_round = connection.execute(query, (account.key,)).fetchone()
     if account.payout_address is None or change_count < FREE_ADDRESS_CHANGE_COUNT:
         return
-    if not any(entry.round_number > change_round for entry in account.entries):
+    if not any(entry.vested and entry.round_number > change_round for entry in account.entries):
         raise RefusedError(
             ErrorCode.POOL_FULL,
             f"the key has changed its payout address {change_count} times; after "
-            f"{FREE_ADDRESS_CHANGE_COUNT}, it needs a new reward for each change",
+            f"{FREE_ADDRESS_CHANGE_COUNT}, it needs newly vested pay for each change",
         )
