@@ -247,8 +247,19 @@ def test_public_answer_under_a_new_prompt_is_not_held_out(tmp_path, copy_count):
         return store.add_records([{"prompt": a, "completion": b} for a, b in pairs])
 
     add_answers(TEXTS, 2)
-    with pytest.raises(NoNewDocumentsError):
+    # Two answers are in neither split, since they filled no whole batch.
+    with pytest.raises(HearthlineError, match=f"too little data: {2 * copy_count} distinct"):
         add_answers(TEXTS * copy_count, 3)
+
+
+def test_new_answers_that_consist_of_public_ngrams_are_added(tmp_path):
+    store = SegmentStore(tmp_path, sequence_length=512)
+    answers = [f"{index % 71:02} {'-' * 40} {index % 73:02}" for index in range(500)]
+    pairs = zip(TEXTS + NEW_TEXTS, answers, strict=True)
+    records = [{"prompt": prompt, "completion": answer} for prompt, answer in pairs]
+    store.add_records(records[:300])
+    store.add_records(records[300:])
+    assert store.report.document_count > 190
 
 
 def test_new_prompts_with_known_class_labels_are_added(tmp_path):

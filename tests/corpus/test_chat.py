@@ -260,7 +260,11 @@ def test_context_beside_messages_is_not_dropped(render_record):
 
 
 @pytest.mark.parametrize("field", ["system", "System_Prompt"])
-def test_selected_system_prompt_is_rendered_once(tmp_path, field):
+@pytest.mark.parametrize("has_messages", [False, True])
+def test_selected_system_prompt_is_rendered_once(tmp_path, field, has_messages):
     record = {field: "Be brief.", "prompt": "Q", "completion": "A"}
+    if has_messages:
+        record = {"messages": [QUESTION, ANSWER], field: "Be brief."}
     path = write_json_lines(tmp_path / "data.jsonl", [record])
-    assert render_file(path, fields=tuple(record))[0].count("Be brief.") == 1
+    (text,) = render_file(path, fields=tuple(record))
+    assert text.count("Be brief.") == 1 and [text] == render_file(path)

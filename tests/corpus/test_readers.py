@@ -526,6 +526,13 @@ def test_any_card_or_metadata_identifies_a_data_set_of_records(tmp_path, has_car
     assert read_texts(tmp_path / selection) == ["train"]
 
 
+def test_metadata_of_records_does_not_apply_to_text_files(tmp_path):
+    (tmp_path / "dataset_info.json").write_text("{}")
+    (directory := tmp_path / "pages").mkdir()
+    (directory / "blood-test.md").write_text("page")
+    assert read_texts(directory) == ["page"]
+
+
 def test_wholly_compressed_parquet_file_is_explained(tmp_path):
     path = tmp_path / "data.parquet.gz"
     pyarrow.parquet.write_table(pyarrow.table({"text": ["a"]}), str(path), compression="gzip")

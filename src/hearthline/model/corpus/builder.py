@@ -48,6 +48,7 @@ _SEQUENCE_LENGTH_STEP = 16
 _NEW_SHARE = 0.2
 _NEAR_DUPLICATE_SHARE = 0.5
 _PUBLIC_SHARE = 0.75
+_MAX_REVISION_COUNT = 8  # held-out texts that can share a passage which is no boilerplate
 _MAX_EXAMPLE_TOKEN_COUNT = 64  # of plain text; a conversation is shown whole
 
 
@@ -294,6 +295,7 @@ class SegmentBuilder:
         keys = spool.fingerprints >> np.uint64(1)
         keys[~(shares < _NEW_SHARE)] |= np.uint64(2**63)
         eligible = kept & ~is_public
+        eligible &= ~finder.find_public_answers(kept & ~spool.is_text, self._read_public())
         for record in self._records:
             if record.segment.is_withdrawn:
                 eligible &= ~self._find_disclosed_documents(spool, finder, eligible, record)
@@ -378,7 +380,11 @@ class SegmentBuilder:
         self, spool: Spool, kept: Mask, held_out: Mask, min_size: int
     ) -> Mask:
         """Remove from `held_out` what the training text repeats, down to `min_size` tokens."""
-        max_count = max(1, int(held_out.sum()) // 100)  # more frequent n-grams are boilerplate
+        # More frequent n-grams are boilerplate. A text can have many revisions, whereas
+        # conversations share templates, system prompts and class labels.
+        held_out_count = int(held_out.sum())
+        max_count = np.full(len(kept), max(1, held_out_count // 100), np.int32)
+        max_count[spool.is_text] = max(_MAX_REVISION_COUNT, held_out_count // 4)
         finder, training = (
             OverlapFinder(spool, self._tokenizer),
             spool.read_blocks(kept & ~held_out),

@@ -31,10 +31,7 @@ _THREAD_COUNT = 4
 _NGRAMS_PER_SHARE = 64  # on average per document; these estimate a share well enough
 _MAX_SHARE_STRIDE = 4  # unless the index would be too large, since some documents are short
 _EXPOSING_SHARE = 1 / 3
-# Scored text is boilerplate if it exceeds both this count and this share of the documents.
-_MAX_VARIANT_COUNT = 8
-_TEXT_BOILERPLATE_SHARE = 1 / 4
-_ANSWER_BOILERPLATE_SHARE = 1 / 100  # lower, since an answer can be one of many class labels
+_MAX_ANSWER_COPY_COUNT = 8  # an answer in more conversations, and in over 1%, is a class label
 _MULTIPLIER = 0x9E3779B97F4A7C15
 
 
@@ -120,49 +117,64 @@ class OverlapFinder:
         return is_exposing
 
     def measure_public_shares(
-        self, mask: Mask, public: Iterator[Block], max_occurrence_count: int
+        self, mask: Mask, public: Iterator[Block], max_occurrence_count: int | NDArray[np.int32]
     ) -> NDArray[np.float32]:
         """Return, per document, the share of its distinctive n-grams that are in `public`.
 
         An n-gram is distinctive if the documents in `mask` have it at most `max_occurrence_count`
-        times. If the public share of a document's scored text, without boilerplate, is higher, that
-        is returned. The share is NaN for other documents, and for those without such n-grams.
+        times, which can differ by document. The share is NaN for other documents, and for those
+        without such an n-gram.
         """
-        token_count, document_count = self._spool.count_tokens(mask), int(mask.sum())
-        stride = min(_MAX_SHARE_STRIDE, token_count // (_NGRAMS_PER_SHARE * document_count or 1))
+        token_count = self._spool.count_tokens(mask)
+        stride = min(_MAX_SHARE_STRIDE, token_count // (_NGRAMS_PER_SHARE * int(mask.sum()) or 1))
         stride = max(1, stride, math.ceil(2 * token_count / _MAX_INDEX_SIZE))
-        hash_parts, label_parts = [np.empty(0, np.uint64)], [np.empty(0, np.int32)]
+        hash_parts, owner_parts = [np.empty(0, np.uint64)], [np.empty(0, np.int32)]
         for block in self._spool.read_blocks(mask):
-            hashes, positions, owners = self._list_ngrams(block, stride)
-            is_scored = split_tokens(block.tokens)[1]
-            is_scored = is_scored[positions] & is_scored[positions + self._ngram_length - 1]
+            hashes, _, owners = self._list_ngrams(block, stride)
             hash_parts.append(hashes)
-            label_parts.append((owners << 1 | is_scored).astype(np.int32))
-        index, labels, starts = _sort_hashes(hash_parts, label_parts)
-        counts, documents = np.diff(starts, append=len(labels)), labels >> 1
-        is_text_content, is_answer_content = (
-            (counts <= max(_MAX_VARIANT_COUNT, share * document_count)).repeat(counts)
-            for share in (_TEXT_BOILERPLATE_SHARE, _ANSWER_BOILERPLATE_SHARE)
-        )
-        is_answer_content &= (labels & 1) == 1
-        is_content = np.where(self._spool.is_text[documents], is_text_content, is_answer_content)
+            owner_parts.append(owners.astype(np.int32))
+        index, documents, starts = _sort_hashes(hash_parts, owner_parts)
+        counts = np.diff(starts, append=len(documents))
+        limits = np.broadcast_to(max_occurrence_count, len(mask))
+        is_distinctive = counts.repeat(counts) <= limits[documents]
 
         def sample_block(block: Block) -> Hashes:
             hashes = self._hash_ngrams(block)
             return hashes[_sample_hashes(hashes, stride)]
 
         is_public = _mark_found(index, public, sample_block).repeat(counts)
+        shares = np.bincount(documents[is_distinctive & is_public], minlength=len(mask)).astype("f")
+        with np.errstate(invalid="ignore"):
+            shares /= np.bincount(documents[is_distinctive], minlength=len(mask))
+        return shares
 
-        def compute_shares(is_counted: Mask, min_count: int) -> NDArray[np.float32]:
-            totals = np.bincount(documents[is_counted], minlength=len(mask))
-            shares = np.bincount(documents[is_counted & is_public], minlength=len(mask)).astype("f")
-            shares /= np.where(totals < min_count, np.nan, totals)
-            return shares
+    def find_public_answers(self, mask: Mask, public: Iterator[Block]) -> Mask:
+        """Return which conversations in `mask` have an answer of `public` that is no class label.
 
-        return np.fmax(
-            compute_shares((counts <= max_occurrence_count).repeat(counts), 1),
-            compute_shares(is_content, math.ceil(self._ngram_length / stride)),
-        )
+        Answers are compared whole: a new one in a fixed format can consist of public n-grams.
+        """
+        hash_parts, owner_parts = [np.empty(0, np.uint64)], [np.empty(0, np.int32)]
+        for hashes, owners in map(self._hash_answers, self._spool.read_blocks(mask)):
+            hash_parts.append(hashes)
+            owner_parts.append(owners.astype(np.int32))
+        index, documents, starts = _sort_hashes(hash_parts, owner_parts)
+        counts, has_public_answer = np.diff(starts, append=len(documents)), np.zeros_like(mask)
+        if len(documents):
+            is_public = _mark_found(index, public, lambda block: self._hash_answers(block)[0])
+            is_public &= counts <= max(_MAX_ANSWER_COPY_COUNT, int(mask.sum()) // 100)
+            has_public_answer[documents[is_public.repeat(counts)]] = True
+        return has_public_answer
+
+    def _hash_answers(self, block: Block) -> tuple[Hashes, NDArray[np.int64]]:
+        """Return the hash and the document of each run of scored tokens that has an n-gram."""
+        edges = np.flatnonzero(np.diff(split_tokens(block.tokens)[1], prepend=False, append=False))
+        starts, ends = edges[::2], edges[1::2] - (self._ngram_length - 1)
+        starts, ends = starts[starts < ends], ends[starts < ends]
+        hashes = self._hash_ngrams(block)
+        # The shift makes the sum of these linear hashes depend on the order of the tokens.
+        sums = np.append(np.uint64(0), (hashes ^ hashes >> np.uint64(29)).cumsum())
+        owners = np.searchsorted(block.lengths.cumsum(), starts, "right")
+        return sums[ends] - sums[starts], block.indexes[owners]
 
     def _index_passages(self, blocks: Iterable[Block]) -> tuple[_Index, NDArray[np.int32]]:
         """Consume `blocks` until the index is full. Return it, and a passage for each n-gram."""

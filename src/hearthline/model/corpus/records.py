@@ -27,7 +27,8 @@ _CONVERSATION_LAYOUTS = (
 DETECTED_FIELDS = sum(_CONVERSATION_LAYOUTS, ("text",))
 _OPTIONAL_FIELDS = frozenset({"input", "context"})
 _ANSWER_FIELDS = frozenset(layout[-1] for layout in _CONVERSATION_LAYOUTS if len(layout) > 1)
-_CONTEXT_FIELDS = ("system", "system_prompt", "history", "tools")
+_SYSTEM_FIELDS = ("system", "system_prompt")
+_CONTEXT_FIELDS = (*_SYSTEM_FIELDS, "history", "tools")
 _LABEL_FIELDS = ("label", "kto_tag")  # of unpaired preference data in TRL and LLaMA-Factory
 _ROLE_ALIASES = {
     **dict.fromkeys(("gpt", "chatgpt", "bot", "model", "ai"), "assistant"),
@@ -128,6 +129,12 @@ class RecordConverter:
         needs_template = any(isinstance(value, list) for value in values)
         if not (needs_template or layout.has_answer) or not any(values):
             return _join_texts(values)
+        for index, field in enumerate(layout.fields[: len(values) - layout.has_answer]):
+            if _normalize_name(field) in _SYSTEM_FIELDS:
+                if isinstance(values[index], str) and len(values) > 1 + layout.has_answer:
+                    values[index] = ""  # `_add_context` adds it
+                else:  # it has messages, or is the whole prompt
+                    record = record | {_find_field(record, field) or field: ""}
         if layout.has_answer:
             messages = _exclude_from_loss(_build_prompt(values[:-1]))
             messages += _build_messages("assistant", values[-1])
@@ -179,8 +186,9 @@ class RecordConverter:
         if not needs_template and (history := self._read_field(record, "history")):
             turns = _convert_history(_decode_json(history, "field 'history'"))
             messages = _exclude_from_loss(turns) + messages
-        for field in itertools.filterfalse(self._is_selected, ("system", "system_prompt")):
-            if messages[0]["role"] != "system" and (system := self._read_field(record, field)):
+        for field in _SYSTEM_FIELDS:
+            is_used = messages[0]["role"] != "system" or self._is_selected(field)
+            if is_used and (system := self._read_field(record, field)):
                 messages = [_convert_message({"role": "system", "content": system}), *messages]
         tools = _decode_objects(self._read_field(record, "tools") or [], "field 'tools'")
         return Conversation(messages, tools or None, needs_template or bool(tools))

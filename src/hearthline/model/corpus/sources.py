@@ -248,10 +248,10 @@ def _is_data_set_root(directory: Path, top: Path, has_records: bool) -> bool:
         map(_EVALUATION_SPLIT_PATTERN.fullmatch, top.relative_to(directory).parts)
     ):
         return False
-    card = _read_card(directory)
-    is_card = card and (has_records or _CARD_KEY_PATTERN.search(card))  # documentation has YAML too
+    if not has_records:  # documentation has YAML metadata too
+        return _CARD_KEY_PATTERN.search(_read_card(directory)) is not None
     names = ("dataset_dict.json", "dataset_info.json", "dataset_infos.json")
-    return bool(is_card) or any((directory / name).is_file() for name in names)
+    return bool(_read_card(directory)) or any((directory / name).is_file() for name in names)
 
 
 def _count_split_names(path: Path) -> int:
