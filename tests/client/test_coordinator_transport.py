@@ -110,6 +110,16 @@ async def test_socks_proxy_is_refused_and_not_bypassed(start_server, monkeypatch
     assert "secret" not in str(error.value)
 
 
+@pytest.mark.parametrize("authority", ["127.0.0.1:port", "127.0.0.1:99999", "[::1", ""])
+async def test_malformed_proxy_url_is_refused(start_server, monkeypatch, authority):
+    monkeypatch.setenv("http_proxy", f"http://user:secret@{authority}")
+    monkeypatch.setenv("no_proxy", "")
+    async with CoordinatorClient(await start_server(build_handler("node"))) as client:
+        with pytest.raises(HearthlineError, match="http_proxy is not a valid URL") as error:
+            await client.send_request("/", str)
+    assert "secret" not in str(error.value)
+
+
 async def test_timeout_names_the_urls():
     with socket.socket() as closed_port:
         closed_port.bind(("127.0.0.1", 0))

@@ -5,6 +5,7 @@ from unittest.mock import AsyncMock, Mock
 import pytest
 from msgspec.structs import replace
 
+from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.scoring.baseline import compute_baseline
 from hearthline.protocol.scoring.credit import compute_min_excess
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ScoringConfig, ZeroReason
@@ -36,3 +37,10 @@ async def test_logged_limit_follows_the_reference_updates(reason):
     minimum = compute_min_excess(replace(rules, min_excess=baseline.min_excess), measurement, 64)
     limit = baseline.max_paid_divergence if reason is ZeroReason.HARMFUL else minimum
     assert text.endswith(f" {limit / LOSS_SCALE:g}).")
+
+
+@pytest.mark.parametrize("code", [ErrorCode.WRONG_ROUND, ErrorCode.COMMIT_LATE])
+async def test_refusal_is_the_reason_only_if_no_restore_skipped_the_round(code):
+    sender, refusal = SubmissionSender(Mock(), None, Mock()), Refusal(code, "refused")
+    assert (await sender._explain_result(Mock(), None, refusal))[0] == code
+    assert (await sender._explain_result(None, None, refusal))[0] == ZeroReason.ROUND_ABANDONED

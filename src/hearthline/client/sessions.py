@@ -63,9 +63,15 @@ def _create_request_class(proxies: dict[str, str]) -> type[aiohttp.ClientRequest
             return None
         if has_token and (origin.scheme == "http" or is_loopback_url(str(origin))):
             return None  # the proxy would see the token, or cannot reach the node
-        proxy = URL(address if "://" in address else f"http://{address}")
+        variable = f"{origin.scheme if origin.scheme in proxies else 'all'}_proxy"
+        try:
+            proxy = URL(address if "://" in address else f"http://{address}")
+        except ValueError:  # its text can contain the proxy's credentials
+            raise HearthlineError(
+                f"{variable} is not a valid URL; expected http://[USER:PASSWORD@]HOST:PORT with a "
+                "numeric PORT up to 65535, and a percent-encoded USER and PASSWORD"
+            ) from None
         if proxy.scheme not in ("http", "https"):
-            variable = f"{origin.scheme if origin.scheme in proxies else 'all'}_proxy"
             raise HearthlineError(
                 f"{variable} has the unsupported scheme {proxy.scheme}; set {origin.scheme}_proxy "
                 f"to an HTTP proxy, or add {origin.host} to no_proxy to connect directly"

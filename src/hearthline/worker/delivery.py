@@ -174,9 +174,10 @@ class SubmissionSender:
             if result.reward:
                 return None, f"{drop}. {describe_reward(await self._get_opening(), header, result)}"
             return "no_payout", f"{drop}, but the round paid no worker or the share rounds to 0."
-        if refusal and refusal.code is not ErrorCode.REVEAL_LATE:
+        # A round that a restore skips has no header and no result, and refuses repeated messages.
+        if header and refusal and refusal.code is not ErrorCode.REVEAL_LATE:
             return refusal.code, f"The pool refused the submission: {refusal.message}."
-        abandoned = ZeroReason.ROUND_ABANDONED  # a round that a restore skips has no result
+        abandoned = ZeroReason.ROUND_ABANDONED
         if result is None or result.zero_reason is None or result.zero_reason is abandoned:
             return abandoned, explain_zero(abandoned)
         if result.measurement is None and self._upload and self._upload.last_refusal:
