@@ -139,7 +139,7 @@ def may_have_no_weight(update, reference, rules):
     return (
         actual.divergence > rules["max_divergence"]
         or actual.excess < max_excess_limit
-        or best_gain < NOISE_GAIN_FACTOR * share * baseline.gain
+        or best_gain < NOISE_GAIN_FACTOR * baseline.gain
     )
 
 

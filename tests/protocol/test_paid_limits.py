@@ -94,3 +94,14 @@ def test_round_after_an_addition_pays_any_divergence_below_the_ceiling():
     assert score_beside(OPENING, [reference], update) == (ZeroReason.HARMFUL, 0)
     poison = update._replace(divergence=update.divergence + 1)
     assert score_beside(AFTER_ADDITION, [reference], poison) == (ZeroReason.HARMFUL, 0)
+
+
+def test_noise_that_declares_a_partial_shard_is_not_merged():
+    opening = replace(AFTER_ADDITION, reference=replace(REFERENCE, excess=0))
+    rules, honest = compute_rules(SPEC, opening, 50), NEW_SCRIPT._replace(gain=4 * NEW_SCRIPT.gain)
+    baseline = compute_baseline(SPEC, opening, rules, [(honest, 64)])
+    noise, trained = (
+        score_update(item, sequence_count=8, rules=rules, baseline=baseline)
+        for item in (NEW_SCRIPT, honest)
+    )
+    assert noise.weight == 0 < trained.weight

@@ -135,15 +135,6 @@ def _has_paid_row_gain(baseline: Baseline | None, measurement: Measurement) -> b
     return measurement.gain + measurement.excess > limit
 
 
-def _compute_noise_gain(rules: ScoringRules, baseline: Baseline | None, sequence_count: int) -> int:
-    """Return the gain that noise can reach in this round, or 0 if that is unknown.
-
-    On text that is new to the model, it far exceeds an honest gain of the earlier rounds.
-    """
-    total = rules.reference_sequence_count
-    return baseline.noise_gain * min(sequence_count, total) // total if baseline else 0
-
-
 def compute_credit(
     rules: ScoringRules,
     measurement: Measurement,
@@ -172,8 +163,10 @@ def compute_credit(
     if measurement.divergence > compute_max_paid_divergence(rules, baseline) and not is_audited:
         return Credit(ZeroReason.HARMFUL)
     row_gain = measurement.gain + measurement.excess
-    noise_gain = _compute_noise_gain(rules, baseline, sequence_count)
-    exceeds_noise = max(0, measurement.gain, row_gain) >= noise_gain
+    best_gain = max(0, measurement.gain, row_gain)
+    noise_gain, total = baseline.noise_gain if baseline else 0, rules.reference_sequence_count
+    # An honest partial shard can gain less than noise, so its pay needs only its share of that.
+    exceeds_noise = best_gain * total >= noise_gain * min(sequence_count, total)
     has_paid_row_gain = exceeds_noise and _has_paid_row_gain(baseline, measurement)
     if not (is_audited or is_separated or has_paid_row_gain):
         return Credit(ZeroReason.NOT_FROM_SHARD)
@@ -184,8 +177,8 @@ def compute_credit(
         return Credit(ZeroReason.NO_GAIN)
     credit = _limit_gain(rules, gain, sequence_count)
     max_divergence = max(rules.max_divergence, baseline.max_divergence if baseline else 0)
-    is_mergeable = is_separated and exceeds_noise and measurement.divergence <= max_divergence
-    if not is_audited and (is_duplicate or not is_mergeable):
+    is_mergeable = is_separated and measurement.divergence <= max_divergence
+    if not is_audited and (is_duplicate or best_gain < noise_gain or not is_mergeable):
         return Credit(None, credit)
     count = max(1, sequence_count)
     if baseline and not (is_audited or _is_within_baseline(rules, baseline, measurement, count)):

@@ -58,7 +58,7 @@ class Baseline(NamedTuple):
     max_paid_divergence: int = 0
     min_paid_row_gain: int | None = None  # `gain` + `excess` of an update with `typical_norm`
     typical_norm: int = 1
-    noise_gain: int = 0  # the most that noise gains, on held-out text and on a full shard's rows
+    noise_gain: int = 0  # the most that noise gains, on held-out text and on its shard's rows
 
 
 class ZeroReason(StrEnum):
