@@ -12,6 +12,10 @@
 - **Failed attempts:** A limit on the own rows' gain alone: honest shards with few new rows had 13-29% of the references'. Half of the
   limit for pay while the shard test is off still accepted 7 of 1,000.
 - **What remains:** 6 of those 1,800 passed the shard test by chance, and got a pending reward that needs its own replay. A zero
-  would also hit honest shards without a new row. The limit shrinks with a partial shard, whose honest gain was as low as 10%, so noise
-  that declares an eighth of a shard meets only the earlier limits.
+  would also hit honest shards without a new row.
+- **Partial shards (open):** The limit first shrank with a partial shard, whose honest gain can be 10%. A tester who did not write the code got
+  noise merged by declaring 8 of 768 sequences. Weight now needs the whole limit, which 12 of 240 merged honest partial shards miss. Pay still needs
+  only the share, or those would earn zero. In that script, the public adapter with random signs reached two thirds of the reference's held-out gain:
+  17 of 90 attempts got a pending reward, and 4 weight 1. Expected to fail:
+  `test_noise_that_declares_a_partial_shard_has_no_credit_while_the_shard_test_is_off`.
 - **Test:** `tests/protocol/test_paid_limits.py::test_noise_with_a_large_gain_on_a_new_script_is_not_merged`

@@ -105,3 +105,11 @@ def test_noise_that_declares_a_partial_shard_is_not_merged():
         for item in (NEW_SCRIPT, honest)
     )
     assert noise.weight == 0 < trained.weight
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K20")
+def test_noise_that_declares_a_partial_shard_has_no_credit_while_the_shard_test_is_off():
+    opening = replace(OPENING, reference=replace(REFERENCE, excess=0))
+    rules, honest = compute_rules(SPEC, opening, 50), NEW_SCRIPT._replace(gain=4 * NEW_SCRIPT.gain)
+    baseline = compute_baseline(SPEC, opening, rules, [(honest, 64)])
+    assert not score_update(NEW_SCRIPT, sequence_count=8, rules=rules, baseline=baseline).credit
