@@ -25,7 +25,12 @@ from hearthline.operations.transfer_checks import PendingAmounts
 from hearthline.operations.upgrade import upgrade_pool
 from hearthline.pool.config import build_local_config
 from hearthline.pool.directory import PoolDirectory
-from hearthline.pool.segments import SegmentRecord, write_segment_record
+from hearthline.pool.segments import (
+    SegmentRecord,
+    find_segment_record,
+    mark_lost_withdrawals,
+    write_segment_record,
+)
 from hearthline.pool.settlement_files import find_last_settlement_file, read_settlement_files
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import get_public_key
@@ -219,7 +224,7 @@ class Operator:
 
 @pytest.fixture
 def start_operator(tmp_path, monkeypatch):
-    async def list_no_models(*_):  # the scripted nodes store no blobs
+    async def list_no_blobs(*_):  # the scripted nodes store no blobs
         return []
 
     def build_work(pool_id, opening, index, _):
@@ -227,7 +232,8 @@ def start_operator(tmp_path, monkeypatch):
             pool_id, opening, index, "update" if index < HONEST_COUNT else "copy"
         )
 
-    monkeypatch.setattr(backup, "_list_required_models", list_no_models)
+    monkeypatch.setattr(backup, "_list_required_models", list_no_blobs)
+    monkeypatch.setattr(backup, "fetch_missing_data", list_no_blobs)
     monkeypatch.setattr("tests.support.synthetic_pool.build_submission", build_work)
 
     @contextlib.asynccontextmanager
@@ -457,3 +463,28 @@ async def test_refused_assignment_leaves_the_pool_at_its_version(start_operator)
         with pytest.raises(HearthlineError, match="has not opened"):
             await operator.run_operation(upgrade_pool, ["last_waived_round=999"])
         assert (await operator.client.get_status()).protocol_version == 3
+
+
+async def test_restore_does_not_repeat_a_settlement_reported_after_the_backup(start_operator):
+    def interrupt_report(_):
+        raise BrokenPipeError
+
+    async with start_operator() as operator:
+        await set_addresses(operator.cluster, operator.cluster.validator_keys)
+        await operator.run_round(len(WORKERS))
+        with pytest.raises(BrokenPipeError):
+            await operator.run_operation(settle_vested_rewards, 0, None, interrupt_report)
+        await operator.create_backup()
+        assert (await operator.run_operation(settle_vested_rewards)).settlement.number == 1
+        await operator.restore_backup(1, keep_addresses=True, confirms_stakes=False)
+        assert (await operator.run_operation(settle_vested_rewards, None, 1)).settlement is None
+
+
+def test_withdrawal_stays_lost_in_a_backup_from_before_its_repetition(tmp_path):
+    pool_path, backup_path = tmp_path / "pool", tmp_path / "backup"
+    segment = replace(create_pool(3).genesis.data, is_withdrawn=True)
+    record = SegmentRecord(segment, b"", 1, (), "file")
+    write_segment_record(pool_path, record)
+    write_segment_record(backup_path, replace(record, is_withdrawal_lost=True))
+    mark_lost_withdrawals(pool_path, backup_path)
+    assert find_segment_record(pool_path, segment).excludes_documents

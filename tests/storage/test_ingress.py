@@ -24,7 +24,7 @@ async def create_ingress(remaining_ms, upload_count):
     context.status.reveal_deadline_ms = remaining_ms
     context.coordinator.get_max_pool_time_ms.return_value = 0
     ingress = Ingress(context, Mock())
-    request = Mock(content=Mock(readchunk=AsyncMock(return_value=(b"x", False))))
+    request = Mock(content=Mock(readany=AsyncMock(return_value=b"x")))
     async with contextlib.AsyncExitStack() as stack:
         for _ in range(upload_count):
             chunks = ingress.read_reveal(request, SIZE)

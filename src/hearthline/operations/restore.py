@@ -43,7 +43,7 @@ from hearthline.pool.files import (
 )
 from hearthline.pool.keys import load_key
 from hearthline.pool.segments import mark_lost_withdrawals, read_segment_records
-from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
+from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY, UNREPORTED_SUFFIX
 from hearthline.pool.usage_limits import (
     RestorePoint,
     UsageLimit,
@@ -177,9 +177,13 @@ def _copy_missing_files(manifest: Manifest, backup_path: Path, pool_path: Path) 
                 check_stored_file(path)
             elif compute_file_digest(path) != path.name:
                 copy_file(backup_path / name, path)
-    for name in manifest.files.keys() - {DATABASE_FILE_NAME, GENESIS_COPY}:
-        if not (pool_path / name).exists():
-            copy_file(backup_path / name, pool_path / name)
+    # A directory with a settlement's JSON file knows whether it has reported that settlement, so
+    # the marker is copied only before that file.
+    for name in sorted(manifest.files.keys() - {DATABASE_FILE_NAME, GENESIS_COPY}, reverse=True):
+        path = pool_path / name
+        is_outdated = path.suffix == UNREPORTED_SUFFIX and path.with_suffix(".json").exists()
+        if not (path.exists() or is_outdated):
+            copy_file(backup_path / name, path)
 
 
 def _advance_manifest(manifest: Manifest, point: RestorePoint) -> Manifest:

@@ -12,7 +12,11 @@ import msgspec
 from hearthline.operations.connection import PoolClients
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_file, sync_path, write_atomically
-from hearthline.pool.settlement_files import find_last_settlement_file, get_settlement_path
+from hearthline.pool.settlement_files import (
+    UNREPORTED_SUFFIX,
+    find_last_settlement_file,
+    get_settlement_path,
+)
 from hearthline.protocol.entries import RecordSettlement
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.ledger.settlements import (
@@ -88,7 +92,7 @@ async def settle_vested_rewards(
 
 
 def _get_unreported_path(pool: PoolDirectory, number: int) -> Path:
-    return get_settlement_path(pool, number).with_suffix(".unreported")
+    return get_settlement_path(pool, number).with_suffix(UNREPORTED_SUFFIX)
 
 
 def _is_reported(pool: PoolDirectory, number: int) -> bool:

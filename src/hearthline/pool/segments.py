@@ -95,7 +95,7 @@ def mark_lost_withdrawals(pool_path: Path, backup_path: Path) -> None:
     for record in read_segment_records(pool_path, ()):
         if record.segment.is_withdrawn:
             saved = find_segment_record(backup_path, record.segment)
-            is_lost = record.is_withdrawal_lost or not (saved and saved.segment.is_withdrawn)
+            is_lost = record.is_withdrawal_lost or not saved or saved.excludes_documents
             # `withdrawal_start` bounds nothing without the openings of the lost rounds.
             marked = replace(record, is_withdrawal_lost=is_lost, withdrawal_start=None)
             write_segment_record(pool_path, marked)

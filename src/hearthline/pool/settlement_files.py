@@ -9,6 +9,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import RecordedSettlement, is_settlement_authentic
 
 SETTLEMENTS_DIRECTORY = "settlements"
+UNREPORTED_SUFFIX = ".unreported"  # of a marker that exists until `settle` has printed its result
 
 
 def get_settlement_path(pool: PoolDirectory, number: int) -> Path:
