@@ -25,7 +25,7 @@ def write_fixture(output_path: Path) -> None:
             parameters=build_test_parameters(replays_per_validator=2),  # leaves rewards pending
             data=sorted(Path("src/hearthline").glob("[cp]*/*.py")),
             model_options={"rank": 4, "batch_sequence_count": 16, "shard_sequence_count": 32},
-            corpus_options=CorpusOptions(held_out_percent=50),
+            corpus_options=CorpusOptions(held_out_percent=50, text_unit="file"),
         )
         with LocalPool(pool, Path(name, "logs")) as nodes:
             nodes.start_all()

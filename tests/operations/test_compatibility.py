@@ -169,7 +169,7 @@ def upgrade_stored_pool(pool, url, release):
     assert invoke_json("balances", url) == balances
 
 
-@pytest.mark.parametrize("release", UPGRADED_PARAMETERS)
+@pytest.mark.parametrize("release", [*UPGRADED_PARAMETERS, "0.4.0"])
 def test_stored_pool_verifies_and_vests_its_pending_pay(tmp_path, release):
     pool = PoolDirectory(extract_fixture(f"pool-{release}", tmp_path) / "pool")
     with LocalPool(pool) as nodes:
@@ -177,7 +177,8 @@ def test_stored_pool_verifies_and_vests_its_pending_pay(tmp_path, release):
         url, stored_path = nodes.urls[0], pool.path / "settlements" / "settlement-0001.json"
         exported = invoke_command("settlement", url, "--number=1", "--json").stdout_bytes
         assert exported == stored_path.read_bytes()
-        upgrade_stored_pool(pool, url, release)
+        if release in UPGRADED_PARAMETERS:
+            upgrade_stored_pool(pool, url, release)
         last_round = invoke_json("status", url)["status"]["round_number"]
         for name in pool.list_node_names("validator"):
             nodes.start_validator(name)

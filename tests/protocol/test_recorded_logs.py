@@ -4,7 +4,7 @@ import pytest
 
 from devtools.recorded_logs import SCENARIOS, read_log, replay_log
 
-VERSIONS = [2, 3]
+VERSIONS = [2, 3, 4]
 
 
 @pytest.mark.parametrize("name", ["collusion", "operations", "plateau"])
