@@ -41,3 +41,29 @@ async def test_timely_transfer_is_neither_cancelled_nor_restarted(monkeypatch, n
     transport = SimpleNamespace(send_request=send_request)
     upload = RevealUpload(transport, message, DATA, names)
     assert await upload.obtain_receipt() == "receipt"
+
+
+@pytest.mark.parametrize("is_connection_dead", [False, True])
+async def test_timely_transfer_stays_open_beside_later_ones(monkeypatch, is_connection_dead):
+    """The seal waits longer for a silent node than `ABANDON_TIMEOUT_S`."""
+    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 0.01)
+    monkeypatch.setattr(storage_reveals, "ABANDON_TIMEOUT_S", 0)
+    counts, is_resumed = Counter(), asyncio.Event()
+
+    async def send_request(name, method, path, result_type, **options):
+        counts[method] += 1
+        if method == "GET":
+            return UploadState(0, True, True)
+        if counts[method] == 1:
+            upload._deadline_s = time.monotonic()
+            await (asyncio.Future() if is_connection_dead else is_resumed.wait())
+            return "first"
+        if counts[method] < 6:
+            if counts[method] == 5:
+                is_resumed.set()
+            await asyncio.Future()
+        return "later"
+
+    message = Signed(Reveal(1, "0" * 64, len(DATA), "0" * 64), "0" * 64, "0" * 128)
+    upload = RevealUpload(SimpleNamespace(send_request=send_request), message, DATA, ["paused"])
+    assert await upload.obtain_receipt() == ("later" if is_connection_dead else "first")

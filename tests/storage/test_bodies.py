@@ -33,3 +33,18 @@ async def test_buffered_reads_are_processed_as_one_chunk():
     for data in (b"a", b"b"):
         reader.feed_data(data)
     assert [chunk async for chunk in read_chunks(SimpleNamespace(content=reader), 2)] == [b"ab"]
+
+
+async def test_timeout_that_expires_before_the_socket_is_polled_loses_no_bytes(monkeypatch):
+    monkeypatch.setattr("hearthline.storage.bodies.REQUEST_TIMEOUT_S", 0)
+    loop = asyncio.get_running_loop()
+
+    class UnpolledReader(aiohttp.StreamReader):
+        async def readany(self):
+            try:
+                return await super().readany()
+            finally:
+                loop.call_soon(self.feed_data, b"a")
+
+    reader = UnpolledReader(Mock(), 2**16, loop=loop)
+    assert [chunk async for chunk in read_chunks(SimpleNamespace(content=reader), 1)] == [b"a"]

@@ -35,7 +35,12 @@ async def test_heartbeat_passes_the_deadline_only_together_with_the_unlogged_rev
     )
     heartbeats = HeartbeatLogger(context)
     heartbeats.unlogged_arrivals_ms.update(first=900, last=950)
+    heartbeats.read_until_ms = DEADLINE_MS
     task = asyncio.create_task(heartbeats.send_heartbeats())
+    (heartbeat,) = await requests.get()
+    assert heartbeat.sent_ms == DEADLINE_MS  # timely bytes may be unread
+
+    heartbeats.read_until_ms = NOW_MS
     (heartbeat,) = await requests.get()
     assert (heartbeat.drained_ms, heartbeat.sent_ms > DEADLINE_MS) == (900, True)
 

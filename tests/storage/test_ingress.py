@@ -1,5 +1,6 @@
 """When a node pauses its copies and redirects reveals, with a scripted pool time."""
 
+import asyncio
 import contextlib
 from unittest.mock import AsyncMock, Mock
 
@@ -27,7 +28,7 @@ async def create_ingress(remaining_ms, upload_count):
     request = Mock(content=Mock(readany=AsyncMock(return_value=b"x")))
     async with contextlib.AsyncExitStack() as stack:
         for _ in range(upload_count):
-            chunks = ingress.read_reveal(request, SIZE)
+            chunks = ingress.read_reveal(request, object(), SIZE)
             await anext(await stack.enter_async_context(contextlib.aclosing(chunks)))
         yield ingress
 
@@ -54,3 +55,26 @@ async def test_reveal_is_redirected_only_with_time_for_a_new_connection():
     async with create_ingress(450, 2) as ingress:
         ingress.record_bytes(25_000_000)
         ingress.check_capacity(SIZE)
+
+
+@pytest.mark.parametrize("unread_size", [50, 100], ids=["stalled", "complete"])
+async def test_timely_retry_waits_for_the_unread_bytes_of_its_upload(monkeypatch, unread_size):
+    monkeypatch.setattr("hearthline.storage.ingress._get_data_age_s", lambda request: 3600)
+
+    async def read_byte():
+        await (asyncio.sleep(0) if ingress.reveal_size < unread_size else asyncio.Future())
+        return b"x"
+
+    async def read_body():
+        async for _ in ingress.read_reveal(Mock(content=Mock(readany=read_byte)), "key", 100):
+            pass
+
+    async with create_ingress(1000, 0) as ingress:
+        ingress.get_arrival_ms = lambda request: 0
+        task = asyncio.create_task(read_body())
+        await asyncio.sleep(0)
+        await ingress.wait_for_earlier_bytes(Mock(), "other key")
+        assert ingress.reveal_size == 0
+        await ingress.wait_for_earlier_bytes(Mock(), "key")
+        assert ingress.reveal_size == unread_size
+        task.cancel()

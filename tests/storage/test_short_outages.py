@@ -163,3 +163,45 @@ async def test_pause_that_begins_after_the_deadline_keeps_a_reveal_late(tmp_path
         late_writer.close()
         assert (status.extension_ms, status.reveal_count) == (0, 1)
         assert await cluster.upload_reveals([timely])
+
+
+async def test_late_retry_does_not_replace_a_timely_reveal_that_is_unread(tmp_path):
+    async with run_cluster(tmp_path, storage_count=1, value_count=10_000) as cluster:
+        _, retry_writer = await cluster.connect_to_node(NODE)
+        (submission,) = await cluster.open_reveal_window(
+            reveal_window_ms=8000, storage_timeout_ms=600_000
+        )
+        data = submission.data
+        request = cluster.encode_upload_head("/v1/reveals", submission.reveal, len(data)) + data
+        await cluster.wait_for_deadline(-2000)
+        cluster.processes.pause_node(NODE)
+        reader, writer = await cluster.connect_to_node(NODE)  # not accepted yet, so it is read last
+        writer.write(request)
+        await cluster.wait_for_deadline(100)
+        retry_writer.write(request)
+        cluster.processes.resume_node(NODE)
+        response = await read_raw_response(reader)
+        status = await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+        writer.close()
+        retry_writer.close()
+        assert "signature" in response
+        assert status.extension_ms == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the close is the last arrival")
+async def test_unread_reveal_stays_timely_if_its_sender_closes_the_tls_connection(tmp_path):
+    async with run_cluster(tmp_path, storage_count=1, value_count=10_000, uses_tls=True) as cluster:
+        _, writer = await cluster.connect_to_node(NODE)
+        (submission,) = await cluster.open_reveal_window(
+            reveal_window_ms=8000, storage_timeout_ms=600_000
+        )
+        data = submission.data
+        await cluster.wait_for_deadline(-1000)
+        cluster.processes.pause_node(NODE)
+        writer.write(cluster.encode_upload_head("/v1/reveals", submission.reveal, len(data)) + data)
+        await cluster.wait_for_deadline(100)
+        writer.close()
+        await cluster.wait_for_deadline(300)
+        cluster.processes.resume_node(NODE)
+        status = await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+        assert status.reveal_count == 1

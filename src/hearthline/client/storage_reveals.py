@@ -132,11 +132,11 @@ class RevealUpload:
     def _start_transfer(self) -> None:
         transfer = _Transfer(self._names[0])
         self._names.rotate(-1)
-        if any(
+        if transfer.start_s < self._deadline_s + ABANDON_TIMEOUT_S and any(
             other.name == transfer.name and self._is_irreplaceable(other)
             for other in self._transfers.values()
         ):
-            return  # the node would drop the earlier upload
+            return  # a late copy would only add to the node's load
         self._record_event(transfer.name, "started")
         is_duplicate = any(other.is_complete for other in self._transfers.values())
         self._transfer_count += not is_duplicate
@@ -216,8 +216,7 @@ class RevealUpload:
 
     def _is_irreplaceable(self, transfer: _Transfer) -> bool:
         """Return whether a busy node may have timely bytes of `transfer`, and new ones are late."""
-        deadline_s = self._deadline_s
-        return transfer.start_s <= deadline_s < time.monotonic() < deadline_s + ABANDON_TIMEOUT_S
+        return transfer.start_s <= self._deadline_s < time.monotonic()
 
     def _has_time_to_move(self) -> bool:
         """Return whether the interval and the timeout of a probe end before the deadline."""

@@ -62,7 +62,7 @@ class HeartbeatEntry(LogEntry, frozen=True):
     drained_ms: Count
     has_lost_uploads: bool = False  # since its last logged heartbeat: a restart or a failed write
     round_number: Count = 0  # the latest that the node has seen or stores blobs of
-    sent_ms: Count = 0  # by the clock of `drained_ms`; a delayed heartbeat is logged much later
+    sent_ms: Count = 0  # in pool time, but at most the deadline while timely bytes are unread
     was_only_paused: bool = False  # the sole cause of `has_lost_uploads`; partial uploads remain
 
 

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.timing import REQUEST_TIMEOUT_S
+from hearthline.timing import POLL_INTERVAL_S, REQUEST_TIMEOUT_S
 
 MIN_BYTES_PER_S = 8192
 
@@ -40,6 +40,7 @@ async def read_chunks(request: web.Request, size: int) -> AsyncGenerator[bytes, 
             async with asyncio.timeout(timeout_s):
                 chunk = await reader.readany()  # joins the small reads of a TLS connection
         except TimeoutError:
+            await asyncio.sleep(POLL_INTERVAL_S)  # a resumed loop may run timers before it polls
             if reader.exception() or not (chunk := reader.read_nowait()):
                 message = f"the body stalled or is slower than {MIN_BYTES_PER_S} bytes/s"
                 raise RefusedError(ErrorCode.REQUEST_TIMEOUT, message) from None

@@ -134,10 +134,11 @@ class HeartbeatLogger:
         else:
             reveals, drained_ms = [], min([drained_ms, *arrivals_ms.values()])
         interval_s = min(CHECK_INTERVAL_S, context.parameters.storage_timeout_ms / 4000)
-        is_at_deadline = is_awaited and self._sent_ms <= deadline_ms < now_ms
+        is_at_deadline = is_awaited and self._sent_ms <= deadline_ms < read_ms
         if is_drained or is_at_deadline or time.monotonic() - self._sent_s >= interval_s:
             self._sent_s, self._drained_ms = time.monotonic(), drained_ms
-            self._sent_ms = max(0, now_ms)
+            # Unread bytes have no stamp yet, and lose their arrival time if the sender disconnects.
+            self._sent_ms = max(0, now_ms if read_ms > deadline_ms else min(now_ms, deadline_ms))
             has_lost_uploads = self._loss_count > self._logged_loss_count
             has_fault = self._last_fault_number > self._logged_loss_count
             round_number = max(status.round_number, self._stored_round_number)

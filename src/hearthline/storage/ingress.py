@@ -8,7 +8,7 @@ import socket
 import sys
 import termios
 import time
-from collections.abc import AsyncGenerator, Iterator
+from collections.abc import AsyncGenerator, Collection, Hashable, Iterator
 from dataclasses import dataclass, field
 
 from aiohttp import web
@@ -20,7 +20,7 @@ from hearthline.storage import timing
 from hearthline.storage.bodies import read_chunks
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
-from hearthline.timing import STALL_TIMEOUT_S
+from hearthline.timing import POLL_INTERVAL_S, STALL_TIMEOUT_S
 
 _PRIORITY_TRANSFER_COUNT = 10  # copies may pause for as long as this many transfers of an update
 _SLOWDOWN_BY_COPIES = 4  # a reveal shares the link with the concurrent copies of two peers
@@ -57,6 +57,7 @@ class Ingress:
         heartbeats.read_until_ms = 0
         self._update_size = 2 * context.genesis.model.value_count
         self._bodies: set[_Body] = set()
+        self._latest_bodies: dict[Hashable, _Body] = {}  # of those, by upload
         self._bytes_per_s = self._updated_s = 0.0  # a moving average of all bodies
         self._clock_sample = (0, math.inf)  # a pool time, and the monotonic time of its reading
 
@@ -130,9 +131,29 @@ class Ingress:
         self._bytes_per_s = self._get_rate() + size / timing.RATE_WINDOW_S
         self._updated_s = time.monotonic()
 
-    async def read_reveal(self, request: web.Request, size: int) -> AsyncGenerator[bytes, None]:
-        """Yield the `size` bytes of the body of a reveal."""
+    async def wait_for_earlier_bytes(self, request: web.Request, key: Hashable) -> None:
+        """Wait until `request` would replace no unread bytes of the upload `key`.
+
+        Their request may have no handler yet, so a late `request` waits for all timely bytes.
+        """
+        context, arrival_ms = self._context, self.get_arrival_ms(request)
+        while self._heartbeats.read_until_ms <= context.status.reveal_deadline_ms < arrival_ms:
+            await asyncio.sleep(POLL_INTERVAL_S)
+        # `request` may itself be timely, so `advance_read_time` must wait for it.
+        self._bodies.add(waiting_body := _Body(request, 0, is_awaiting_bytes=False))
+        try:
+            read_body = None
+            while (body := self._latest_bodies.get(key)) and body is not read_body:
+                await self._wait_until_read([read_body := body], time.monotonic())
+        finally:
+            self._bodies.remove(waiting_body)
+
+    async def read_reveal(
+        self, request: web.Request, key: Hashable, size: int
+    ) -> AsyncGenerator[bytes, None]:
+        """Yield the `size` bytes of a body of the upload `key`."""
         self._bodies.add(body := _Body(request, size))
+        self._latest_bodies[key] = body
         try:
             async for chunk in read_chunks(request, size):
                 self.record_bytes(len(chunk))
@@ -143,6 +164,8 @@ class Ingress:
                 body.is_awaiting_bytes, body.progress_s = True, time.monotonic()
         finally:
             self._bodies.remove(body)
+            if self._latest_bodies.get(key) is body:
+                del self._latest_bodies[key]
 
     def get_arrival_ms(self, request: web.Request) -> int:
         """Return an upper bound of the pool time at which the last byte of `request` arrived."""
@@ -173,14 +196,14 @@ class Ingress:
                 await _wait_for_handlers()
                 for queue in self.admission_queues.values():  # each admits in the order of arrival
                     await queue.wait_for_admission()
-                await self._wait_until_read(time_s)
+                await self._wait_until_read(self._bodies, time_s)
                 if (remaining_ms := heartbeats.deadline_ms - time_ms) >= 0:
                     delay_s = min(delay_s, time_s + (remaining_ms + 1) / 1000 - time.monotonic())
                 heartbeats.read_until_ms, self._clock_sample = time_ms, (time_ms, time_s)
             await asyncio.sleep(delay_s)
 
-    async def _wait_until_read(self, time_s: float) -> None:
-        """Wait for the bodies that are still being read, although no byte came after `time_s`."""
+    async def _wait_until_read(self, bodies: Collection[_Body], time_s: float) -> None:
+        """Wait for `bodies` that are still being read, although no byte came after `time_s`."""
         while True:
             start_s = time.monotonic()
             await _wait_for_handlers()
@@ -188,7 +211,7 @@ class Ingress:
             if not any(
                 (body.progress_s >= start_s or not body.is_awaiting_bytes)
                 and _get_data_age_s(body.request) + 2 * timing.KERNEL_TICK_MS / 1000 >= age_s
-                for body in self._bodies
+                for body in bodies
             ):
                 return
             await asyncio.sleep(timing.TRANSFER_POLL_S)

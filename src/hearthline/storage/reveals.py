@@ -97,7 +97,7 @@ class RevealReceiver:
         context, key = self._context, (message.body.round_number, message.key)
         context.check_signature(message)
         check_body_size(request, max(0, message.body.size - offset))
-        self._heartbeats.read_clock_ms()
+        await self._ingress.wait_for_earlier_bytes(request, key)
         with self._request_limit.acquire_slot(key):
             if key not in self._complete:
                 if may_redirect and not has_received_body(request):
@@ -169,7 +169,7 @@ class RevealReceiver:
         self._unchecked_limit.record_bytes(precheck, upload.file.size)
         reserve_bytes = partial(self._unchecked_limit.reserve_bytes, precheck)
         try:
-            body = self._ingress.read_reveal(request, message.body.size - offset)
+            body = self._ingress.read_reveal(request, upload.key, message.body.size - offset)
             async with contextlib.aclosing(body) as chunks:
                 await upload.receive_body(chunks, offset, reserve_bytes)
         except RefusedError as error:
