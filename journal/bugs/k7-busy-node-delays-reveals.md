@@ -60,6 +60,19 @@ records and joined chunks have not been shown to help. Not tried: large buffers 
 committed; aiofastnet fixes their size when it accepts a connection. Expected to fail, and shows only the small reads:
 `tests/local/test_event_loop.py`.
 
+**A later attempt** casts doubt on the buffers as the cause. Each row is one run on a loaded machine, and none was kept.
+
+| Change | Late reveals of 200 | Median start lag of the last 75 |
+|---|---|---|
+| 8 and 16 records, as in 0.3.0, with the test suite on the same cores | 44 | 184 ms |
+| OpenSSL uses the socket directly, without these buffers | 5 | 28 ms |
+| All processes in one POSIX session | 20 | 89 ms |
+| The load generators in their own POSIX session | 0 | 4 ms |
+
+Direct use of the socket needs at most 186 kB per unread response, but discards received bytes if a reset follows them. Linux's
+autogroups divide CPU time between POSIX sessions, and the generators share the validators'. In their own, they waited 1.5 s for a
+core in the last 1.25 s, in total, instead of 3.2-3.7 s. That change needs repeated runs and a test.
+
 **Limits and cost.** The buffer is bounded by `net.ipv4.tcp_rmem`, which by default holds a few MB, and a reveal on another
 connection does not get it. Unread reveals use kernel memory. Not measured.
 
