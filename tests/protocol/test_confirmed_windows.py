@@ -175,6 +175,17 @@ def test_only_pauses_that_are_far_apart_do_not_add_up(interval_ms, was_only_paus
     assert bool(machine.get_status().extension_ms) is is_repeated
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resumed node counts as disrupted")
+def test_restart_and_a_later_pause_do_not_add_up():
+    machine = open_round(reveal_window_ms=50_000)
+    for now_ms, names, is_pause in ((15_000, NAMES[:3], False), (25_000, NAMES[3:6], True)):
+        advance_to(machine, now_ms)
+        reports = [HeartbeatEntry(name, now_ms, True, was_only_paused=is_pause) for name in names]
+        machine.apply_batch(Batch(now_ms, reports))
+    advance_to(machine, 30_000)
+    assert not machine.get_status().extension_ms
+
+
 def test_second_silence_of_a_majority_repeats_the_reveal_window_again():
     def build_heartbeat(name, now_ms):
         if not (12_000 < now_ms < 18_000 or 22_000 < now_ms < 28_000):
