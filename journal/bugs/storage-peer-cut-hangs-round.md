@@ -8,6 +8,8 @@
   otherwise fails over. The tester's script then had a final round 17 s and 23 s after the cut, in two runs.
 - **Other attempts:** A probe timeout of 1.5 s was dropped: general slowness would have caused repeated uploads. Stopping heartbeats was
   not built, since silence near a deadline counts as an outage.
+- **Regression:** The first probe kept the list of live peers with which it began. With one peer dead and one paused, it waited 15 s
+  although the log had marked both as down, and `test_sum_upload_passes_dead_and_paused_nodes` failed. It now restarts when that list changes.
 - **Cost:** One small request to a peer for each sum, concurrent with its upload; not measured.
 - **Not tested:** A cut that begins after the sums are logged. It relies on the reissue of a stalled round's sums.
 - **Test:** `tests/storage/test_peer_partitions.py`

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Collection
 from pathlib import Path
 
 from hearthline.client.failover import (
@@ -10,6 +11,7 @@ from hearthline.client.failover import (
     FailoverOperation,
     FailoverPolicy,
     NodeRequest,
+    cancel_task,
 )
 from hearthline.client.storage_reveals import UploadState
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -31,8 +33,21 @@ def _read_url(path: Path) -> bytes:
 
 async def probe_write_quorum(context: NodeContext) -> None:
     """Refuse unless enough of the other live hosts answer to form a write quorum with this node."""
+    while True:
+        down_names = context.status.down_storage_nodes
+        probe = asyncio.create_task(_probe_live_peers(context, down_names))
+        try:
+            while not probe.done() and context.status.down_storage_nodes == down_names:
+                await asyncio.wait([probe], timeout=CHECK_INTERVAL_S)
+            if probe.done():
+                return probe.result()
+        finally:
+            cancel_task(probe)
+
+
+async def _probe_live_peers(context: NodeContext, down_names: Collection[str]) -> None:
     peers = context.peers
-    live_names = [name for name in peers.urls if name not in peers.health.down_names]
+    live_names = [name for name in peers.urls if name not in down_names]
     names = peers.placement.spread_nodes([context.name, *peers.sort_by_distance(live_names)])
     names = [name for name in names if name != context.name]
 
