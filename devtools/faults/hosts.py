@@ -196,7 +196,8 @@ class VirtualHostNodes(MachineNodes):
         role = name.partition("-")[0]
         async with self._locks[name]:
             self._hosts[name] = self._take_spare_host(role)
-            self._operator.change_address(name, str(self.network.get_address(self._hosts[name])))
+            address = str(self.network.get_address(self._hosts[name]))
+            await self._operator.change_address(name, address)
             start_server = self.start_storage if role == "storage" else self.start_coordinator
             start_server(name, data_directory=self._data_directory / name)
             self.stopped_names.discard(name)

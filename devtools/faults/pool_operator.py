@@ -8,6 +8,7 @@ import msgspec
 from yarl import URL
 
 from devtools.faults.namespaces import run_command
+from hearthline.cli.connections import lock_config
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.sessions import create_session, read_response
 from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
@@ -32,14 +33,15 @@ class PoolOperator:
         write_config(self._pool.config_path, config)
         self._reload_config()
 
-    def change_address(self, name: str, address: str) -> None:
-        """Put `address` into each URL of server `name` in pool.toml."""
-        document = msgspec.to_builtins(read_config(self._pool.config_path))
-        tables = [*document["coordinators"], *document["storage"]]
-        table = next(table for table in tables if table["name"] == name)
-        for key in [key for key in table if key.endswith("url")]:
-            table[key] = str(URL(table[key]).with_host(address))
-        self.write_config(msgspec.convert(document, PoolConfig))
+    async def change_address(self, name: str, address: str) -> None:
+        """Put `address` into each URL of server `name` in pool.toml, once no command edits it."""
+        with await asyncio.to_thread(lock_config, self._pool.path):
+            document = msgspec.to_builtins(read_config(self._pool.config_path))
+            tables = [*document["coordinators"], *document["storage"]]
+            table = next(table for table in tables if table["name"] == name)
+            for key in [key for key in table if key.endswith("url")]:
+                table[key] = str(URL(table[key]).with_host(address))
+            self.write_config(msgspec.convert(document, PoolConfig))
 
     async def run_pool_command(self, command: str, *arguments: str) -> None:
         """Repeat `hearthline pool COMMAND` until it succeeds. Failures go to operator.log."""
