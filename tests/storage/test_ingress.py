@@ -78,3 +78,16 @@ async def test_timely_retry_waits_for_the_unread_bytes_of_its_upload(monkeypatch
         await ingress.wait_for_earlier_bytes(Mock(), "key")
         assert ingress.reveal_size == unread_size
         task.cancel()
+
+
+async def test_retry_does_not_wait_for_a_body_that_ended_inside_a_chunk(monkeypatch):
+    monkeypatch.setattr("hearthline.storage.ingress._get_data_age_s", lambda request: 3600)
+    async with create_ingress(1000, 0) as ingress:
+        ingress.get_arrival_ms = lambda request: 0
+        request = Mock(content=Mock(readany=AsyncMock(return_value=b"x")))
+        await anext(chunks := ingress.read_reveal(request, "key", SIZE))
+        retry = asyncio.create_task(ingress.wait_for_earlier_bytes(Mock(), "key"))
+        await asyncio.sleep(0)
+        assert not retry.done()
+        await chunks.aclose()
+        await asyncio.wait_for(retry, 30)

@@ -131,14 +131,14 @@ class Ingress:
         self._bytes_per_s = self._get_rate() + size / timing.RATE_WINDOW_S
         self._updated_s = time.monotonic()
 
-    async def wait_for_earlier_bytes(self, request: web.Request, key: Hashable) -> None:
-        """Wait until `request` would replace no unread bytes of the upload `key`.
-
-        Their request may have no handler yet, so a late `request` waits for all timely bytes.
-        """
+    async def wait_for_timely_bytes(self, request: web.Request) -> None:
+        """If `request` is late, wait for all timely bytes; their request may have no handler."""
         context, arrival_ms = self._context, self.get_arrival_ms(request)
         while self._heartbeats.read_until_ms <= context.status.reveal_deadline_ms < arrival_ms:
             await asyncio.sleep(POLL_INTERVAL_S)
+
+    async def wait_for_earlier_bytes(self, request: web.Request, key: Hashable) -> None:
+        """Wait until `request` would replace no unread bytes of the upload `key`."""
         # `request` may itself be timely, so `advance_read_time` must wait for it.
         self._bodies.add(waiting_body := _Body(request, 0, is_awaiting_bytes=False))
         try:
@@ -211,7 +211,7 @@ class Ingress:
             if not any(
                 (body.progress_s >= start_s or not body.is_awaiting_bytes)
                 and _get_data_age_s(body.request) + 2 * timing.KERNEL_TICK_MS / 1000 >= age_s
-                for body in bodies
+                for body in self._bodies.intersection(bodies)
             ):
                 return
             await asyncio.sleep(timing.TRANSFER_POLL_S)

@@ -97,8 +97,9 @@ class RevealReceiver:
         context, key = self._context, (message.body.round_number, message.key)
         context.check_signature(message)
         check_body_size(request, max(0, message.body.size - offset))
-        await self._ingress.wait_for_earlier_bytes(request, key)
+        await self._ingress.wait_for_timely_bytes(request)
         with self._request_limit.acquire_slot(key):
+            await self._ingress.wait_for_earlier_bytes(request, key)
             if key not in self._complete:
                 if may_redirect and not has_received_body(request):
                     self._ingress.check_capacity(message.body.size - offset)
