@@ -276,3 +276,13 @@ def test_revisions_of_training_text_are_not_held_out(store, revision_count):
     segment = store.add_texts([*TEXTS, *revisions], held_out_percent=25).segment
     held_out, training = store.read_held_out(segment), store.read_training(segment)
     assert not find_markers(held_out) & find_markers(training)
+
+
+@pytest.mark.parametrize("copy_count", [5, 10])
+def test_public_text_that_an_addition_repeats_is_not_held_out(store, copy_count):
+    pages = generate_texts(100, 2, 60)
+    public = find_markers(store.read_training(store.add_texts(pages).segment))
+    copies = [f"{index} {text}" for index, text in enumerate(pages * copy_count)]
+    segment = store.add_texts([*copies, *NEW_TEXTS], held_out_percent=25).segment
+    held_out = find_markers(store.read_held_out(segment))
+    assert held_out and not held_out & public

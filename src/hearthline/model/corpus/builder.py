@@ -48,7 +48,7 @@ _SEQUENCE_LENGTH_STEP = 16
 _NEW_SHARE = 0.2
 _NEAR_DUPLICATE_SHARE = 0.5
 _PUBLIC_SHARE = 0.75
-_MAX_REVISION_COUNT = 8  # held-out texts that can share a passage which is no boilerplate
+_MAX_REVISION_COUNT = 8  # texts that can share a passage which is no boilerplate
 _MAX_EXAMPLE_TOKEN_COUNT = 64  # of plain text; a conversation is shown whole
 
 
@@ -92,6 +92,17 @@ def choose_sequence_length(lengths: NDArray[np.int32], max_length: int) -> int:
     """Return a length for all conversations but outliers, which would pad every sequence."""
     fitting = lengths[lengths <= 1.5 * np.percentile(lengths, 99)]
     return min(max_length, _SEQUENCE_LENGTH_STEP * math.ceil(fitting.max() / _SEQUENCE_LENGTH_STEP))
+
+
+def _compute_occurrence_limits(
+    spool: Spool, mask: Mask, conversation_limit: int
+) -> NDArray[np.int32]:
+    """Return, per document, how often `mask` can have an n-gram of it that is no boilerplate.
+
+    A text can have many revisions, whereas conversations share templates, prompts and class labels.
+    """
+    text_limit = max(_MAX_REVISION_COUNT, int(mask.sum()) // 4)
+    return np.where(spool.is_text, np.int32(text_limit), np.int32(conversation_limit))
 
 
 def _select_lowest(
@@ -276,7 +287,8 @@ class SegmentBuilder:
         """
         finder = OverlapFinder(spool, self._tokenizer)
         exposing = self._find_repeating_documents(finder, kept, self._read_held_out)
-        shares = finder.measure_public_shares(kept, self._read_public(), max_occurrence_count=1)
+        limits = _compute_occurrence_limits(spool, kept, conversation_limit=1)
+        shares = finder.measure_public_shares(kept, self._read_public(), limits)
         is_public = shares >= _PUBLIC_SHARE
         for record in self._records:
             if record.segment.is_withdrawn:
@@ -380,11 +392,7 @@ class SegmentBuilder:
         self, spool: Spool, kept: Mask, held_out: Mask, min_size: int
     ) -> Mask:
         """Remove from `held_out` what the training text repeats, down to `min_size` tokens."""
-        # More frequent n-grams are boilerplate. A text can have many revisions, whereas
-        # conversations share templates, system prompts and class labels.
-        held_out_count = int(held_out.sum())
-        max_count = np.full(len(kept), max(1, held_out_count // 100), np.int32)
-        max_count[spool.is_text] = max(_MAX_REVISION_COUNT, held_out_count // 4)
+        max_count = _compute_occurrence_limits(spool, held_out, max(1, int(held_out.sum()) // 100))
         finder, training = (
             OverlapFinder(spool, self._tokenizer),
             spool.read_blocks(kept & ~held_out),

@@ -117,13 +117,13 @@ class OverlapFinder:
         return is_exposing
 
     def measure_public_shares(
-        self, mask: Mask, public: Iterator[Block], max_occurrence_count: int | NDArray[np.int32]
+        self, mask: Mask, public: Iterator[Block], limits: NDArray[np.int32]
     ) -> NDArray[np.float32]:
         """Return, per document, the share of its distinctive n-grams that are in `public`.
 
-        An n-gram is distinctive if the documents in `mask` have it at most `max_occurrence_count`
-        times, which can differ by document. The share is NaN for other documents, and for those
-        without such an n-gram.
+        An n-gram is distinctive if the documents in `mask` have it at most as often as its
+        document's entry in `limits`. The share is NaN for other documents, and for those without
+        such an n-gram.
         """
         token_count = self._spool.count_tokens(mask)
         stride = min(_MAX_SHARE_STRIDE, token_count // (_NGRAMS_PER_SHARE * int(mask.sum()) or 1))
@@ -135,7 +135,6 @@ class OverlapFinder:
             owner_parts.append(owners.astype(np.int32))
         index, documents, starts = _sort_hashes(hash_parts, owner_parts)
         counts = np.diff(starts, append=len(documents))
-        limits = np.broadcast_to(max_occurrence_count, len(mask))
         is_distinctive = counts.repeat(counts) <= limits[documents]
 
         def sample_block(block: Block) -> Hashes:
