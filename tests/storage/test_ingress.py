@@ -91,3 +91,21 @@ async def test_retry_does_not_wait_for_a_body_that_ended_inside_a_chunk(monkeypa
         assert not retry.done()
         await chunks.aclose()
         await asyncio.wait_for(retry, 30)
+
+
+async def test_each_concurrent_request_waits_for_one_predecessor():
+    async def start_upload():
+        await ingress.wait_for_earlier_bytes(request, "key")
+        await anext(chunks := ingress.read_reveal(request, "key", SIZE))
+        return chunks
+
+    async def wait_until_read(bodies, time_s):
+        awaited_bodies.extend(bodies)
+        await asyncio.sleep(0)
+
+    request, awaited_bodies = Mock(content=Mock(readany=AsyncMock(return_value=b"x"))), []
+    async with create_ingress(1000, 0) as ingress:
+        ingress._wait_until_read = wait_until_read
+        for chunks in await asyncio.gather(*(start_upload() for _ in range(20))):
+            await chunks.aclose()
+    assert len(awaited_bodies) == len(set(awaited_bodies)) == 19

@@ -10,6 +10,7 @@ import termios
 import time
 from collections.abc import AsyncGenerator, Collection, Hashable, Iterator
 from dataclasses import dataclass, field
+from weakref import WeakValueDictionary
 
 from aiohttp import web
 
@@ -58,6 +59,7 @@ class Ingress:
         self._update_size = 2 * context.genesis.model.value_count
         self._bodies: set[_Body] = set()
         self._latest_bodies: dict[Hashable, _Body] = {}  # of those, by upload
+        self._upload_locks = WeakValueDictionary[Hashable, asyncio.Lock]()
         self._bytes_per_s = self._updated_s = 0.0  # a moving average of all bodies
         self._clock_sample = (0, math.inf)  # a pool time, and the monotonic time of its reading
 
@@ -138,13 +140,16 @@ class Ingress:
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def wait_for_earlier_bytes(self, request: web.Request, key: Hashable) -> None:
-        """Wait until `request` would replace no unread bytes of the upload `key`."""
+        """Wait until `request` would replace no unread bytes of the upload `key`.
+
+        The next request waits for its body only if `read_reveal` follows without another await.
+        """
         # `request` may itself be timely, so `advance_read_time` must wait for it.
         self._bodies.add(waiting_body := _Body(request, 0, is_awaiting_bytes=False))
         try:
-            read_body = None
-            while (body := self._latest_bodies.get(key)) and body is not read_body:
-                await self._wait_until_read([read_body := body], time.monotonic())
+            async with self._upload_locks.setdefault(key, asyncio.Lock()):
+                if body := self._latest_bodies.get(key):
+                    await self._wait_until_read([body], time.monotonic())
         finally:
             self._bodies.remove(waiting_body)
 
