@@ -41,12 +41,28 @@ MULTIMODAL_CONFIGS = {
         | {"vocab_size_per_layer_input": 256, "hidden_size_per_layer_input": 8},
         {"num_hidden_layers": 1, "num_attention_heads": 2, "num_key_value_heads": 2},
     ),
+    "llama4": (
+        {"intermediate_size_mlp": 64, "num_local_experts": 2, "pad_token_id": 0},
+        {"num_hidden_layers": 1, "num_attention_heads": 2, "image_size": 28}
+        | {"vision_output_dim": 32, "projector_input_dim": 32, "projector_output_dim": 32},
+    ),
+    "mllama": (
+        {"num_hidden_layers": 3, "cross_attention_layers": [1], "pad_token_id": 0},
+        {"num_hidden_layers": 1, "num_global_layers": 1, "attention_heads": 2, "image_size": 28}
+        | {"intermediate_layers_indices": [0], "vision_output_dim": 64},
+    ),
     "qwen3_5": (
         {"layer_types": ["linear_attention", "full_attention"], "linear_num_key_heads": 2}
         | {"linear_num_value_heads": 4, "linear_key_head_dim": 8, "linear_value_head_dim": 8},
         {"depth": 1, "num_heads": 2, "out_hidden_size": 32},
     ),
 }
+MULTIMODAL_CONFIGS["qwen3_5_moe"] = (
+    MULTIMODAL_CONFIGS["qwen3_5"][0]
+    | {"num_experts": 2, "num_experts_per_tok": 2}
+    | {"moe_intermediate_size": 16, "shared_expert_intermediate_size": 16},
+    MULTIMODAL_CONFIGS["qwen3_5"][1],
+)
 
 
 class ServedPool:

@@ -99,7 +99,7 @@ async def _write_adapter(
 ) -> None:
     spec, path = connection.info.genesis.model, directory / "adapter_model.safetensors"
     await connection.storage.download_blob(model, path)
-    targets = spec.target_modules
+    targets: tuple[str, ...] | str = spec.target_modules
     if "text_config" in msgspec.json.decode((base_directory / "config.json").read_bytes()):
         from hearthline.model.multimodal import add_checkpoint_names  # imports torch
 
