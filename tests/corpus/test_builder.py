@@ -286,3 +286,13 @@ def test_public_text_that_an_addition_repeats_is_not_held_out(store, copy_count)
     segment = store.add_texts([*copies, *NEW_TEXTS], held_out_percent=25).segment
     held_out = find_markers(store.read_held_out(segment))
     assert held_out and not held_out & public
+
+
+@pytest.mark.parametrize("prompt_count", [2, 4])
+def test_answer_with_several_prompts_is_in_only_one_split(tmp_path, prompt_count):
+    store, answers = SegmentStore(tmp_path, sequence_length=512), TEXTS * prompt_count
+    pairs = zip(generate_texts(len(answers), 2, 70), answers, strict=True)
+    segment = store.add_records([{"prompt": a, "completion": b} for a, b in pairs]).segment
+    held_out = find_markers(store.read_held_out(segment))
+    assert held_out and not held_out & find_markers(store.read_training(segment))
+    assert not store.report.notes

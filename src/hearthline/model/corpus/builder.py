@@ -165,10 +165,11 @@ class SegmentBuilder:
             spool = Spool(file, self._tokenizer, self._read_new_documents(sources, options))
             distinct, long_fingerprints = self._find_distinct_documents(spool)
             kept = eligible = usable = self._select_documents(spool, distinct)
-            keys = spool.fingerprints
+            finder = OverlapFinder(spool, self._tokenizer)
+            keys = finder.share_keys_by_answer(usable & ~spool.is_text, spool.fingerprints)
             if self._records:
                 self._report_line("Comparing the new documents with the pool's data")
-                kept, eligible, keys = self._compare_with_pool(spool, usable)
+                kept, eligible, keys = self._compare_with_pool(spool, usable, keys)
             held_out = self._choose_held_out(spool, kept, eligible, keys, options.held_out_percent)
             built = self._write_files(spool, kept & ~held_out, held_out)
             self._describe_documents(spool, kept, kept & ~held_out)
@@ -280,7 +281,9 @@ class SegmentBuilder:
         self._report.record_omission(reason, count=int((kept & dropped).sum()))
         return kept & ~dropped
 
-    def _compare_with_pool(self, spool: Spool, kept: Mask) -> tuple[Mask, Mask, NDArray[np.uint64]]:
+    def _compare_with_pool(
+        self, spool: Spool, kept: Mask, keys: NDArray[np.uint64]
+    ) -> tuple[Mask, Mask, NDArray[np.uint64]]:
         """Return the documents that expose no held-out text, and those of them that are private.
 
         The third result orders them for holding out: those that are clearly new come first.
@@ -304,7 +307,7 @@ class SegmentBuilder:
             self._drop_documents(kept, is_new, "too few new documents for a segment")
             raise NoNewDocumentsError
         kept = self._drop_documents(kept, exposing, "the document repeats held-out text")
-        keys = spool.fingerprints >> np.uint64(1)
+        keys = keys >> np.uint64(1)
         keys[~(shares < _NEW_SHARE)] |= np.uint64(2**63)
         eligible = kept & ~is_public
         eligible &= ~finder.find_public_answers(kept & ~spool.is_text, self._read_public())
@@ -393,11 +396,10 @@ class SegmentBuilder:
     ) -> Mask:
         """Remove from `held_out` what the training text repeats, down to `min_size` tokens."""
         max_count = _compute_occurrence_limits(spool, held_out, max(1, int(held_out.sum()) // 100))
-        finder, training = (
-            OverlapFinder(spool, self._tokenizer),
-            spool.read_blocks(kept & ~held_out),
-        )
-        shares = np.nan_to_num(finder.measure_public_shares(held_out, training, max_count))
+        finder = OverlapFinder(spool, self._tokenizer)
+        read_training = partial(spool.read_blocks, kept & ~held_out)
+        shares = np.nan_to_num(finder.measure_public_shares(held_out, read_training(), max_count))
+        shares[finder.find_public_answers(kept & ~spool.is_text, read_training())] = 1
         is_repeated = shares >= _NEAR_DUPLICATE_SHARE
         size = max(min_size, int(spool.sizes[held_out & ~is_repeated].sum()))
         selected = _select_lowest(spool, held_out, shares, size)

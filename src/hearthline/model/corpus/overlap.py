@@ -152,17 +152,37 @@ class OverlapFinder:
 
         Answers are compared whole: a new one in a fixed format can consist of public n-grams.
         """
+        index, documents, counts, is_label = self._index_answers(mask)
+        has_public_answer = np.zeros_like(mask)
+        if len(documents):
+            is_public = _mark_found(index, public, lambda block: self._hash_answers(block)[0])
+            has_public_answer[documents[(is_public & ~is_label).repeat(counts)]] = True
+        return has_public_answer
+
+    def share_keys_by_answer(self, mask: Mask, keys: Hashes) -> Hashes:
+        """Return `keys`, with one key for the conversations in `mask` that share an answer.
+
+        Class labels are ignored. Of several shared answers of a conversation, one counts.
+        """
+        _, documents, counts, is_label = self._index_answers(mask)
+        is_shared = ((counts > 1) & ~is_label).repeat(counts)
+        sums = np.add.reduceat(keys[documents], counts.cumsum() - counts)
+        keys = keys.copy()
+        keys[documents[is_shared]] = sums.repeat(counts)[is_shared]
+        return keys
+
+    def _index_answers(
+        self, mask: Mask
+    ) -> tuple[_Index, NDArray[np.int32], NDArray[np.int64], Mask]:
+        """Return the index, its documents, and per answer its count and whether it is a label."""
         hash_parts, owner_parts = [np.empty(0, np.uint64)], [np.empty(0, np.int32)]
         for hashes, owners in map(self._hash_answers, self._spool.read_blocks(mask)):
             hash_parts.append(hashes)
             owner_parts.append(owners.astype(np.int32))
         index, documents, starts = _sort_hashes(hash_parts, owner_parts)
-        counts, has_public_answer = np.diff(starts, append=len(documents)), np.zeros_like(mask)
-        if len(documents):
-            is_public = _mark_found(index, public, lambda block: self._hash_answers(block)[0])
-            is_public &= counts <= max(_MAX_ANSWER_COPY_COUNT, int(mask.sum()) // 100)
-            has_public_answer[documents[is_public.repeat(counts)]] = True
-        return has_public_answer
+        counts = np.diff(starts, append=len(documents))
+        is_label = counts > max(_MAX_ANSWER_COPY_COUNT, int(mask.sum()) // 100)
+        return index, documents, counts, is_label
 
     def _hash_answers(self, block: Block) -> tuple[Hashes, NDArray[np.int64]]:
         """Return the hash and the document of each run of scored tokens that has an n-gram."""
