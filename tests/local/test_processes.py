@@ -1,5 +1,6 @@
 import os
 import signal
+import subprocess
 import sys
 
 import psutil
@@ -46,6 +47,21 @@ def test_fork_server_adopts_and_reaps_the_child_of_a_crashed_node(group, child):
     assert child.ppid() == fork_server.pid
     wait_until(lambda: group.get_exit_codes() and not child.is_running())
     assert group.get_exit_codes() == {"node": -signal.SIGKILL}
+
+
+@pytest.mark.skipif(sys.platform != "linux", reason="needs the thread states of Linux")
+def test_process_is_alive_until_its_last_thread_exits():
+    source = (
+        "import ctypes, os, threading\n"
+        "threading.Thread(target=os.read, args=(0, 1)).start()\n"
+        "ctypes.CDLL(None).pthread_exit(None)"
+    )
+    with subprocess.Popen([sys.executable, "-c", source], stdin=subprocess.PIPE) as popen:
+        process = psutil.Process(popen.pid)
+        wait_until(lambda: process.status() == psutil.STATUS_ZOMBIE)
+        assert is_process_alive(process)
+        popen.kill()
+        wait_until(lambda: not is_process_alive(process))
 
 
 def test_stop_cancels_the_node_and_ends_its_child(group, child, tmp_path):

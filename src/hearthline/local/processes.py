@@ -178,9 +178,12 @@ def _list_descendants(pid: int) -> list[psutil.Process]:
 
 
 def is_process_alive(process: psutil.Process) -> bool:
-    """Return whether `process` exists and is not a zombie."""
+    """Return whether a thread of `process` has not exited, and so may hold its files and ports."""
     try:
-        return process.is_running() and process.status() != psutil.STATUS_ZOMBIE
+        return process.is_running() and (
+            process.status() != psutil.STATUS_ZOMBIE  # the status of the main thread only
+            or process.num_threads() > 1
+        )
     except psutil.NoSuchProcess:
         return False
 
