@@ -188,6 +188,26 @@ async def test_late_retry_does_not_replace_a_timely_reveal_that_is_unread(tmp_pa
         assert status.extension_ms == 0
 
 
+async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(tmp_path):
+    async with run_cluster(tmp_path, storage_count=1, value_count=10_000) as cluster:
+        reader, writer = await cluster.connect_to_node(NODE)
+        (submission,) = await cluster.open_reveal_window(
+            reveal_window_ms=8000, storage_timeout_ms=600_000, failover_ms=60_000
+        )
+        _, prefix_writer = await cluster.send_prefix(submission, 5000)
+        path, rest = "/v1/reveals?offset=5000", submission.data[5000:]
+        await cluster.wait_for_deadline(-2000)
+        cluster.processes.pause_node(NODE)
+        prefix_writer.write(rest[:1000])
+        writer.write(cluster.encode_upload_head(path, submission.reveal, len(rest)) + rest)
+        await cluster.wait_for_deadline(300)
+        cluster.processes.resume_node(NODE)
+        response = await read_raw_response(reader)
+        writer.close()
+        prefix_writer.close()
+        assert "signature" in response
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the close is the last arrival")
 async def test_unread_reveal_stays_timely_if_its_sender_closes_the_tls_connection(tmp_path):
     async with run_cluster(tmp_path, storage_count=1, value_count=10_000, uses_tls=True) as cluster:
