@@ -480,6 +480,23 @@ async def test_restore_does_not_repeat_a_settlement_reported_after_the_backup(st
         assert (await operator.run_operation(settle_vested_rewards, None, 1)).settlement is None
 
 
+async def test_backup_with_another_settlement_of_a_paid_number_is_refused(start_operator):
+    async with start_operator() as operator:
+        await set_addresses(operator.cluster, operator.cluster.validator_keys)
+        await operator.run_round(len(WORKERS))
+        await operator.create_backup()
+        await operator.run_round(len(WORKERS))
+        last_round = operator.records[-1].header.round_number
+        await operator.client.append_entries([entries.RecordSettlement(1, last_round)])
+        await operator.create_backup()
+        await operator.restore_backup(1, keep_addresses=True, confirms_stakes=False)
+        assert (await operator.run_operation(settle_vested_rewards, 0, 0)).is_new
+        with pytest.raises(HearthlineError, match="differs from the backup's settlement 1"):
+            await operator.restore_backup(2, keep_addresses=True, confirms_stakes=False)
+        await operator.restore_backup(1, keep_addresses=True, confirms_stakes=False)
+        assert (await operator.run_operation(settle_vested_rewards, None, 1)).settlement is None
+
+
 def test_withdrawal_stays_lost_in_a_backup_from_before_its_repetition(tmp_path):
     pool_path, backup_path = tmp_path / "pool", tmp_path / "backup"
     segment = replace(create_pool(3).genesis.data, is_withdrawn=True)
