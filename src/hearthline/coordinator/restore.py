@@ -12,13 +12,17 @@ from msgspec.structs import replace
 from hearthline.coordinator.changes import Changes, read_snapshot, write_changes
 from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import Checkpoint, Snapshot
-from hearthline.coordinator.ledger_tables import insert_lost_settlement, read_prepaid_amounts
+from hearthline.coordinator.ledger_tables import (
+    insert_lost_settlement,
+    read_prepaid_amounts,
+    read_summaries,
+)
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import LOG_START
 from hearthline.coordinator.snapshots import fetch_ledger_changes, fetch_snapshot
 from hearthline.pool.directory import PoolDirectory
-from hearthline.pool.settlement_files import read_settlement_files
+from hearthline.pool.settlement_files import check_settlement_files, read_settlement_files
 from hearthline.pool.usage_limits import RestorePoint
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds, WithdrawData
@@ -84,6 +88,7 @@ def rebase_database(
         replica = _replay_snapshot(pool, read_snapshot(connection), database)
         machine, state = replica.machine, replica.machine.pool
         drawn_keys = opening.validators if (opening := machine.get_opening()) else ()
+        check_settlement_files(pool, read_summaries(connection))
         settlements = read_settlement_files(pool, len(state.settled_rounds) + 1)
         state.settled_rounds += [
             min(item.last_round, state.final_round_number) for item in settlements

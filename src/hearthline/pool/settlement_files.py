@@ -1,12 +1,17 @@
 """The operator's copies of recorded settlements, which outlast a loss of the ledger."""
 
+from collections.abc import Iterable
 from pathlib import Path
 
 import msgspec
 
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.ledger.settlements import RecordedSettlement, is_settlement_authentic
+from hearthline.protocol.ledger.settlements import (
+    RecordedSettlement,
+    SettlementSummary,
+    is_settlement_authentic,
+)
 
 SETTLEMENTS_DIRECTORY = "settlements"
 UNREPORTED_SUFFIX = ".unreported"  # of a marker that exists until `settle` has printed its result
@@ -22,6 +27,28 @@ def find_last_settlement_file(pool: PoolDirectory) -> int:
     paths = (pool.path / SETTLEMENTS_DIRECTORY).glob("settlement-*.json")
     suffixes = (path.stem.removeprefix("settlement-") for path in paths)
     return max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=0)
+
+
+def check_settlement_files(pool: PoolDirectory, summaries: Iterable[SettlementSummary]) -> None:
+    """Raise if a file has another settlement than the one of its number in `summaries`."""
+    for summary in summaries:
+        path = get_settlement_path(pool, summary.number)
+        name = path.relative_to(pool.path)
+        try:
+            if msgspec.json.decode(path.read_bytes(), type=SettlementSummary) == summary:
+                continue
+        except FileNotFoundError:
+            continue
+        except (OSError, msgspec.DecodeError) as error:
+            raise HearthlineError(
+                f"cannot compare {name} with the backup: {error}; replace it with an intact copy, "
+                f"or move it away if the root that you paid is {summary.root}"
+            ) from error
+        raise HearthlineError(
+            f"{name} differs from the backup's settlement {summary.number}, so its payments would "
+            "be repeated; restore a backup that has that file, or one from before settlement "
+            f"{summary.number}"
+        )
 
 
 def read_settlement_files(pool: PoolDirectory, first_number: int) -> list[RecordedSettlement]:

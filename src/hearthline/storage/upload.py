@@ -43,9 +43,8 @@ class Upload:
         self.key = (message.body.round_number, message.key)
         self.file = context.store.disk.create_partial_file(size)
         self.stages_ms: dict[str, int] = {}  # the duration of each finished stage
-        self.read_ms = 0  # an upper bound of the pool time at which the last chunk was read
+        self.arrival_ms = 0  # an upper bound of the pool time at which the prefix had arrived
         self.next_copy_error: asyncio.Future[RefusedError] = asyncio.Future()
-        self._coordinator = context.coordinator
         self._stage_start_s = time.monotonic()
         self._disk = context.store.disk
         self._header = header
@@ -76,18 +75,23 @@ class Upload:
             self._request_scope, self._interruption_reason = None, reason
 
     async def receive_body(
-        self, chunks: AsyncIterator[bytes], offset: int, reserve_bytes: _ByteReserver
+        self,
+        chunks: AsyncIterator[bytes],
+        offset: int,
+        reserve_bytes: _ByteReserver,
+        get_arrival_ms: Callable[[], int],
     ) -> None:
         """Append `chunks`, which start at `offset`, and return as soon as the last one is read.
 
         `reserve_bytes` gets the size of each chunk before it is stored, and may refuse it.
+        `get_arrival_ms` bounds the time at which the chunks so far have arrived.
         """
         self.interrupt_request("a newer request resumed this upload")
         self._request_scope = scope = asyncio.timeout(None)
         try:
             with contextlib.suppress(TimeoutError):
                 async with scope:
-                    await self._append_chunks(chunks, offset, reserve_bytes)
+                    await self._append_chunks(chunks, offset, reserve_bytes, get_arrival_ms)
             if self._request_scope is not scope:
                 raise RefusedError(ErrorCode.UNAVAILABLE, self._interruption_reason)
         finally:
@@ -136,19 +140,23 @@ class Upload:
         return UpdateDescription(*builder.compute_results())
 
     async def _append_chunks(
-        self, chunks: AsyncIterator[bytes], offset: int, reserve_bytes: _ByteReserver
+        self,
+        chunks: AsyncIterator[bytes],
+        offset: int,
+        reserve_bytes: _ByteReserver,
+        get_arrival_ms: Callable[[], int],
     ) -> None:
         scope, file = self._request_scope, self.file
         async for chunk in chunks:
             await reserve_bytes(len(chunk))
             if self._request_scope is not scope:  # interrupted, and not cancelled yet
                 break
+            self.arrival_ms = max(self.arrival_ms, get_arrival_ms())
             new_bytes = chunk[file.size - offset :]
             offset += len(chunk)
             check_header(self._header[file.size :], new_bytes)
             gains_offset = max(0, len(self._header) + 2 * self._value_count - file.size)
             self._row_gains_hasher.update(new_bytes[gains_offset:])
             file.append(new_bytes)
-            self.read_ms = self._coordinator.get_max_pool_time_ms() or 0
             if file.size < self.message.body.size:
                 await file.drain()
