@@ -4,6 +4,7 @@
 - **How it showed:** Two of three storage nodes paused for 4 s each, 20 s apart. The reveal window started again, and a reveal that was 5 s late counted.
 - **Cause:** A node reported a pause like a restart, and restarts add up over the window because they lose partial uploads.
 - **Fix:** A heartbeat tells whether the node `was_only_paused`. Before send-by, that counts for only `storage_timeout_ms`.
+- **Found afterwards:** [Long pauses do lose uploads](restart-and-pause-repeat-window.md), and add up again.
 - **Other option:** Not reporting early pauses. A short gap in the log could then hide the pause of a majority.
 - **Cost:** One field per heartbeat. A pause that begins during a node's probe of its own URL still counts like a restart.
 - **Test:** `tests/protocol/test_confirmed_windows.py::test_only_pauses_that_are_far_apart_do_not_add_up`, `tests/storage/test_fault_reports.py`

@@ -175,7 +175,6 @@ def test_only_pauses_that_are_far_apart_do_not_add_up(interval_ms, was_only_paus
     assert bool(machine.get_status().extension_ms) is is_repeated
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a resumed node counts as disrupted")
 def test_restart_and_a_later_pause_do_not_add_up():
     machine = open_round(reveal_window_ms=50_000)
     for now_ms, names, is_pause in ((15_000, NAMES[:3], False), (25_000, NAMES[3:6], True)):
@@ -184,6 +183,40 @@ def test_restart_and_a_later_pause_do_not_add_up():
         machine.apply_batch(Batch(now_ms, reports))
     advance_to(machine, 30_000)
     assert not machine.get_status().extension_ms
+
+
+@pytest.mark.parametrize(
+    ("first_fault", "second_fault", "is_repeated"),
+    [
+        pytest.param(("restart", 15, 2), ("pause", 25, 4), False, id="short-pause"),
+        pytest.param(("restart", 15, 8), ("pause", 30, 9), False, id="longer-faults"),
+        pytest.param(("pause", 15, 9), ("restart", 30, 8), False, id="pause-first"),
+        pytest.param(("pause", 9, 20), ("restart", 40, 2), False, id="pause-without-uploads"),
+        pytest.param(("restart", 15, 2), ("pause", 25, 16), True, id="long-pause"),
+        pytest.param(("restart", 15, 2), ("cut", 25, 16), True, id="long-cut"),
+        pytest.param(("pause", 15, 16), ("pause", 40, 16), True, id="two-long-pauses"),
+        pytest.param(("restart", 15, 2), ("pause", 80, 4), True, id="pause-near-send-by"),
+        pytest.param(("restart", 15, 2), ("pause", 88, 4), True, id="pause-over-deadline"),
+        pytest.param(("pause", 15, 9), ("restart", 20, 1), True, id="overlap"),
+        pytest.param(("cut", 9, 30), ("restart", 20, 1), True, id="restart-during-old-cut"),
+    ],
+)
+def test_separate_faults_add_up_only_if_both_lose_uploads(first_fault, second_fault, is_repeated):
+    """Each fault is (action, start_s, duration_s) of three nodes. The window is from 10 to 90 s."""
+    faults = dict.fromkeys(NAMES[:3], first_fault) | dict.fromkeys(NAMES[3:6], second_fault)
+    machine = open_round(reveal_window_ms=80_000)
+    while machine.time_ms < 95_000 and not machine.pool.final_round_number:
+        now_ms, heartbeats = machine.time_ms + TICK_MS, []
+        for name in NAMES:
+            action, start_s, duration_s = faults.get(name, ("cut", 0, 0))
+            end_ms = 1000 * (start_s + duration_s)
+            if not 1000 * start_s < now_ms < end_ms:
+                is_reported = now_ms == end_ms and action != "cut"
+                heartbeats.append(
+                    HeartbeatEntry(name, now_ms, is_reported, was_only_paused=action == "pause")
+                )
+        machine.apply_batch(Batch(now_ms, heartbeats))
+    assert machine.pool.final_round_number == (0 if is_repeated else 1)
 
 
 def test_second_silence_of_a_majority_repeats_the_reveal_window_again():

@@ -9,6 +9,7 @@ from hearthline.protocol.rounds.storage_health import HeartbeatState, StorageHea
 from hearthline.protocol.rounds.windows import Windows, compute_retry_margin_ms
 
 MAX_REPEATED_WINDOWS = 4  # without a limit, outages that recur within a window would end no round
+MAX_HARMLESS_SILENCE_MS = 10_000  # a worker cancels its upload to a silent node after 15 s at most
 
 
 class ConfirmedWindows(Windows):
@@ -28,6 +29,7 @@ class ConfirmedWindows(Windows):
         self._interrupted_nodes: set[str] = set()
         self._lost_upload_counts: dict[str, int] = {}  # at the send-by time
         self._initial_nodes: dict[str, HeartbeatState] = {}  # when the reveal window last began
+        self._abandoned_nodes: set[str] = set()  # since then, silent until uploads were cancelled
         self._log_downtime_ms = 0  # after the send-by time of the commit window
         self._repeated_ms = 0  # the parts of the reveal window that outages have repeated
         self._unobserved_ms = 0  # log gaps after the send-by time, which heartbeat ages omit
@@ -77,13 +79,17 @@ class ConfirmedWindows(Windows):
         may_repeat = self._phase is Phase.REVEAL and (
             self._repeated_ms < MAX_REPEATED_WINDOWS * self._window_ms
         )
-        if may_repeat:
-            failed_nodes.update(self._list_disrupted_nodes(end_ms))
-        if not (has_quorum := self._is_quorum(self._storage.nodes.keys() - failed_nodes)):
+        failed_sets = [failed_nodes]
+        if may_repeat:  # simultaneous faults add up, and so do losses of partial uploads
+            self._record_abandoned_nodes(end_ms)
+            failed_nodes.update(self._get_recovered_nodes(end_ms))
+            failed_sets.append(self._get_nodes_with_lost_uploads())
+        names = self._storage.nodes.keys()
+        if not (has_quorum := all(self._is_quorum(names - failed) for failed in failed_sets)):
             window_start_ms = self._deadline_ms - self._window_ms
             if may_repeat:
                 self._repeated_ms += max(0, start_ms - window_start_ms)
-                self._initial_nodes = deepcopy(self._storage.nodes)
+                self._initial_nodes, self._abandoned_nodes = deepcopy(self._storage.nodes), set()
                 start_ms = window_start_ms
             elif self._had_write_quorum:  # the outage began with the last heartbeat
                 start_ms = max(window_start_ms, start_ms - timeout_ms)
@@ -148,20 +154,44 @@ class ConfirmedWindows(Windows):
     def _get_lost_upload_counts(self) -> dict[str, int]:
         return {name: node.lost_upload_count for name, node in self._storage.nodes.items()}
 
-    def _list_disrupted_nodes(self, now_ms: int) -> list[str]:
-        """Return the nodes that lost partial uploads in this reveal window, or have just resumed.
-
-        Lost uploads may need the whole window. A pause loses none, but a log gap can have hidden
-        that it overlapped with others.
-        """
+    def _get_recovered_nodes(self, now_ms: int) -> set[str]:
+        """Return the nodes that have just reported a fault, whose duration a log gap can hide."""
         since_ms = now_ms - self._parameters.storage_timeout_ms
-        return [
+        return {
             name
             for name, initial in self._initial_nodes.items()
-            if (node := self._storage.nodes.get(name)) is None
-            or node.lost_upload_count - initial.lost_upload_count
-            > (node.pause_count - initial.pause_count if node.pause_end_ms < since_ms else 0)
-        ]
+            if (node := self._storage.nodes.get(name))
+            and node.lost_upload_count > initial.lost_upload_count
+            and node.last_loss_ms >= since_ms
+        }
+
+    def _record_abandoned_nodes(self, now_ms: int) -> None:
+        """Record the nodes that became silent in this reveal window for longer than workers wait.
+
+        A worker cancels its upload after three probe intervals, which shrink toward send-by.
+        """
+        if (remaining_ms := self._send_by_ms - now_ms) < 0:
+            return
+        timeout_ms = min(MAX_HARMLESS_SILENCE_MS, 2 * self._margin_ms, remaining_ms)
+        self._abandoned_nodes.update(
+            name
+            for name in self._storage.get_down_nodes(
+                max(timeout_ms, self._parameters.storage_timeout_ms)
+            )
+            if (initial := self._initial_nodes.get(name))
+            and self._storage.nodes[name].heartbeat_ms != initial.heartbeat_ms
+        )
+
+    def _get_nodes_with_lost_uploads(self) -> set[str]:
+        """Return the nodes whose workers may need the whole reveal window to upload again."""
+        restarted_nodes = {
+            name
+            for name, initial in self._initial_nodes.items()
+            if (node := self._storage.nodes.get(name))
+            and node.lost_upload_count - initial.lost_upload_count
+            > node.pause_count - initial.pause_count
+        }
+        return restarted_nodes | self._abandoned_nodes | self._interrupted_nodes
 
     def _get_nodes_past_deadline(self) -> set[str]:
         """Return the nodes that have reached the log since the reveal deadline."""

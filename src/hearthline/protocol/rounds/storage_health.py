@@ -18,7 +18,7 @@ class HeartbeatState(msgspec.Struct):
     host: str | msgspec.UnsetType = msgspec.UNSET
     sent_ms: int = 0  # the latest pool time at which the node sent a logged heartbeat
     pause_count: int = 0  # the part of `lost_upload_count` that reported only a pause
-    pause_end_ms: int = 0  # when the latest of those was logged
+    last_loss_ms: int = 0  # when `lost_upload_count` last increased
 
 
 class StorageHealth(msgspec.Struct):
@@ -51,9 +51,9 @@ class StorageHealth(msgspec.Struct):
             node.heartbeat_age_ms, node.heartbeat_ms = 0, now_ms
             node.drained_ms = max(node.drained_ms, min(entry.drained_ms, now_ms))
             node.sent_ms = max(node.sent_ms, node.drained_ms, min(entry.sent_ms, now_ms))
-            node.lost_upload_count += entry.has_lost_uploads or entry.sent_ms > now_ms + max_lead_ms
-            if entry.has_lost_uploads and entry.was_only_paused:
-                node.pause_count, node.pause_end_ms = node.pause_count + 1, now_ms
+            if entry.has_lost_uploads or entry.sent_ms > now_ms + max_lead_ms:
+                node.lost_upload_count, node.last_loss_ms = node.lost_upload_count + 1, now_ms
+            node.pause_count += entry.has_lost_uploads and entry.was_only_paused
 
     def process_stop(self, entry: StorageStopped) -> None:
         """Record that no seal needs to wait for the node while it is down."""
