@@ -1,6 +1,6 @@
 """Checks pay against what each simulated worker really did, and gains against PEFT."""
 
-from collections import Counter, defaultdict, namedtuple
+from collections import Counter, defaultdict
 
 import numpy as np
 import peft
@@ -9,14 +9,16 @@ import transformers
 
 from benchmarks.independent import wire
 from benchmarks.independent.behaviors import BEHAVIORS, COPY, HONEST, MIXED, NOISE, REFUSED
+from benchmarks.independent.merge_limits import (
+    BASELINE_DIVERGENCE_PERCENT,
+    Measurement,
+    find_unmergeable_keys,
+    list_references,
+)
 
 GAIN_TOLERANCE = 0.02  # of the reference's gain; the pooled gradient is rounded to int16
 PARTIAL_PAY_FACTOR = 0.9
-BASELINE_DIVERGENCE_FACTOR = 1.75
 BASELINE_DIVERGENCE_MARGIN = 0.05e9
-NOISE_GAIN_FACTOR = 0.45
-
-Measurement = namedtuple("Measurement", "norm gain divergence excess spread")
 
 
 def check_pay(history):
@@ -124,43 +126,27 @@ def may_have_least_weight(update, reference, rules):
     """Return whether `update` is outside the limits of a baseline that only `reference` sets."""
     actual, baseline = (Measurement(*item["measurement"]) for item in (update, reference))
     ratios = [max(1, item.gain + item.excess) / max(1, item.spread) for item in (actual, baseline)]
-    limit = BASELINE_DIVERGENCE_FACTOR * baseline.divergence + BASELINE_DIVERGENCE_MARGIN
+    limit = baseline.divergence * BASELINE_DIVERGENCE_PERCENT / 100 + BASELINE_DIVERGENCE_MARGIN
     limit = min(limit * min(1, ratios[0] / ratios[1]), 2 * rules["max_divergence"])
     has_low_excess = rules["min_excess"] is None and actual.excess < baseline.excess
     return actual.divergence >= limit or has_low_excess
 
 
-def may_have_no_weight(update, reference, rules):
-    """Return whether `update` can have credit without weight beside only `reference`."""
-    actual, baseline = (Measurement(*item["measurement"]) for item in (update, reference))
-    share = update["commit"]["body"]["sequence_count"] / rules["reference_sequence_count"]
-    max_excess_limit = (rules["min_excess"] or baseline.excess / 2) * (2 / share) ** 0.5
-    best_gain = actual.gain + max(0, actual.excess)
-    return (
-        actual.divergence > rules["max_divergence"]
-        or actual.excess < max_excess_limit
-        or best_gain < NOISE_GAIN_FACTOR * baseline.gain
-    )
-
-
-def list_references(body):
-    keys = body["opening"]["parameters"]["reference_workers"]
-    updates = body["updates"]
-    return [item for item in updates if item["commit"]["key"] in keys and item["measurement"]]
-
-
 def check_duplicates(history):
     for number, record in history.records.items():
-        groups, references = defaultdict(list), list_references(record["body"])
-        rules = record["body"]["challenge"]["rules"]
+        groups = defaultdict(dict)
+        unmergeable_keys = find_unmergeable_keys(record["body"], history.genesis["model"])
         for update in (item for item in record["body"]["updates"] if item["credit"]):
-            values = wire.decode_tensor(history.read_blob(update["reveal"]), "update")
-            groups[wire.compute_digest(values.tobytes())].append(update)
+            key, weight = update["commit"]["key"], update["weight"]
+            if key in unmergeable_keys:
+                description = "an unreplayed update outside the limits has no weight"
+                history.check_promise("P6", not weight, description, number, update)
+            else:
+                values = wire.decode_tensor(history.read_blob(update["reveal"]), "update")
+                groups[wire.compute_digest(values.tobytes())][key] = weight
         for group in groups.values():
-            count = sum(item["weight"] > 0 for item in group)
-            is_exempt = any(may_have_no_weight(group[0], item, rules) for item in references)
-            is_valid = count == 1 or (count == 0 and is_exempt)
-            history.check_promise("P6", is_valid, "credited values merge once", number, count)
+            is_merged_once = np.count_nonzero(list(group.values())) == 1
+            history.check_promise("P6", is_merged_once, "credited values merge once", number, group)
 
 
 def check_credits(history):
