@@ -16,6 +16,9 @@
 - **Partial shards (open):** The limit first shrank with a partial shard, whose honest gain can be 10%. A tester who did not write the code got
   noise merged by declaring 8 of 768 sequences. Weight now needs the whole limit, which 12 of 240 merged honest partial shards miss. Pay still needs
   only the share, or those would earn zero. In that script, the public adapter with random signs reached two thirds of the reference's held-out gain:
-  17 of 90 attempts got a pending reward, and 4 weight 1. Expected to fail:
+  17 of 90 attempts got a pending reward, and 4 weight 1. No limit on the gain can separate the two: one that zeroes noise at two thirds also
+  zeroes an honest partial shard at 10%. Nor can the excess, since the shard test is off exactly when an honest excess is near chance, and
+  8 rows have a larger standard error than a whole shard. Refusing partial shards in those rounds would take the pay of slow honest workers.
+  That leaves the replay, which comes after the pending reward. Expected to fail:
   `test_noise_that_declares_a_partial_shard_has_no_credit_while_the_shard_test_is_off`.
 - **Test:** `tests/protocol/test_paid_limits.py::test_noise_with_a_large_gain_on_a_new_script_is_not_merged`

@@ -12,5 +12,10 @@
 - **Cost:** A majority that is silent for `failover_ms` with unread timely bytes repeats the window: 22 s in the case above, in which late reveals count.
 - **Not fixed:** If the window is not repeated, a sender that closes its TLS connection after the deadline, before the node has read it, is late.
   The kernel keeps only a socket's last arrival time. The standard worker keeps the connection open.
+  Expected to fail: `tests/storage/test_short_outages.py::test_unread_reveal_stays_timely_if_its_sender_closes_the_tls_connection`.
+- **Failed attempt at that:** `SO_TIMESTAMPNS` stamps each buffer of the receive queue, but the kernel appends later bytes to the last unread
+  buffer and gives it their time. On loopback, with bodies of 1 kB to 2.2 MB, the body's last byte had its own time in 40 of 40 trials, and
+  the later time in 40 of 40 when 24 bytes and a close followed after 100 ms. An earlier byte's time proves nothing about the last one.
+  Counting an unread body as timely would pay late reveals.
 - **Test:** `tests/storage/test_short_outages.py::test_late_retry_does_not_replace_a_timely_reveal_that_is_unread`; `test_ingress.py`, `test_heartbeats.py`
   and `test_bodies.py` beside it; `tests/client/test_timely_transfers.py`
