@@ -1,9 +1,11 @@
 """Whole runs of `hearthline bench`, with every role as a real process."""
 
 import json
+import os
 import signal
 import subprocess
 import sys
+from collections import defaultdict
 from contextlib import ExitStack
 from pathlib import Path
 
@@ -137,6 +139,19 @@ def test_interrupted_run_leaves_output_and_no_process(tmp_path, start_bench):
     process = start_bench("merge", tmp_path / "work", "--report", tmp_path / "report.json")
     violations = wait_for_report(process, tmp_path, ExitCode.CHECK_FAILED)["violations"]
     assert "run/incomplete: round 1 did not become final" in violations
+
+
+def test_generators_have_their_own_session_and_end_with_a_killed_run(tmp_path, start_bench):
+    process = start_bench("--work-directory", tmp_path / "work", commit_window_s=600)
+    wait_for_message(tmp_path, "round 1: commit phase")
+    children = psutil.Process(process.pid).children(recursive=True)
+    roles_by_session = defaultdict(set)
+    for child in children:
+        if (stdout_path := Path(f"/proc/{child.pid}/fd/1").resolve()).suffix == ".log":
+            roles_by_session[os.getsid(child.pid)].add(stdout_path.stem.partition("-")[0])
+    assert [roles for roles in roles_by_session.values() if "generator" in roles] == [{"generator"}]
+    process.kill()
+    wait_until(lambda: not any(map(is_process_alive, children)))
 
 
 def test_option_that_a_command_ignores_is_refused(tmp_path, start_bench):

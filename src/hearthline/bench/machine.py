@@ -149,6 +149,8 @@ class _Machine:
             {"context": self._context, **arguments},
             uses_torch=not name.startswith("probe"),
             niceness=niceness,
+            # In the session of the validators, generators lack the CPU time to reveal on schedule.
+            session_name="generators" if name.startswith("generator") else "",
         )
 
     def _start_validator(self, index: int, round_number: int) -> None:

@@ -36,7 +36,7 @@ class ProcessGroup:
         self._environment = environment or {}
         log_directory.mkdir(parents=True, exist_ok=True)
         self._log_directory = log_directory
-        self._servers: dict[bool, ForkServer] = {}  # by `uses_torch`
+        self._servers: dict[tuple[bool, str], ForkServer] = {}  # by `uses_torch`, `session_name`
         self._specs: dict[str, tuple[ForkServer, NodeSpec]] = {}
         self._pids: dict[str, int] = {}  # of the nodes that have not been seen to exit
         self._exit_codes: dict[str, int] = {}
@@ -64,16 +64,19 @@ class ProcessGroup:
         *,
         uses_torch: bool = False,
         niceness: int = 0,
+        session_name: str = "",
     ) -> None:
         """Call `target` ("module:function") with picklable keyword `arguments` in a new process.
 
         A coroutine function runs until it returns or SIGTERM cancels it.
+        Nodes share a POSIX session if they have the same `uses_torch` and `session_name`. With
+        autogroups, Linux divides CPU time between sessions, and `niceness` counts only within one.
         """
         if name in self._pids and self.is_running(name):
             raise ValueError(f"node {name!r} is already running")
         pickled_arguments = pickle.dumps(dict(arguments or {}))
         spec = NodeSpec(name, target, pickled_arguments, self.get_log_path(name), niceness)
-        self._specs[name] = (self._get_server(uses_torch), spec)
+        self._specs[name] = (self._get_server(uses_torch, session_name), spec)
         self.restart_node(name)
 
     def restart_node(self, name: str) -> None:
@@ -151,11 +154,11 @@ class ProcessGroup:
                 server.close()
         _wait_until(lambda: not any(map(is_process_alive, descendants)), STOP_TIMEOUT_S)
 
-    def _get_server(self, uses_torch: bool) -> ForkServer:
-        if uses_torch not in self._servers:
+    def _get_server(self, uses_torch: bool, session_name: str = "") -> ForkServer:
+        if (key := (uses_torch, session_name)) not in self._servers:
             modules = _TORCH_MODULES if uses_torch else ()
-            self._servers[uses_torch] = ForkServer(modules, self._environment)
-        return self._servers[uses_torch]
+            self._servers[key] = ForkServer(modules, self._environment)
+        return self._servers[key]
 
     def _send_signal(self, name: str, signal_number: int) -> None:
         if name not in self._specs:
