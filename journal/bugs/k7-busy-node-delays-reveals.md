@@ -1,4 +1,4 @@
-# K7: a busy storage node made reveals late (partly fixed)
+# K7: a busy storage node made reveals late (fixed in the product and in `bench`)
 
 **Found by** one `bench` run of 0.3.0 with 200 workers, 20 validators and two of five coordinators crashing, which lost 17%
 of the honest updates. Its command and logs were not kept, so it is an inference that it had the cause below.
@@ -55,10 +55,9 @@ In runs with (t), a generator still trained in the reveal window, so later runs 
 row's 67, the generators passed 61 to their sockets after the deadline, and the others at most 29 ms before it. They lack CPU time: the
 validators take about a third of the four cores despite their niceness.
 
-**Still open.** Only the buffers of 0.3.0 removed the regression in every run, and they fail the test of the memory limit. Four
+**Buffers alone did not fix it.** Only those of 0.3.0 removed the regression in every run, and they fail the test of the memory limit. Four
 records and joined chunks have not been shown to help. Not tried: large buffers only for peers and for connections that have
-committed; aiofastnet fixes their size when it accepts a connection. Expected to fail, and shows only the small reads:
-`tests/local/test_event_loop.py`.
+committed; aiofastnet fixes their size when it accepts a connection.
 
 **A later attempt** casts doubt on the buffers as the cause. Each row is one run on a loaded machine, and none was kept.
 
@@ -71,10 +70,29 @@ committed; aiofastnet fixes their size when it accepts a connection. Expected to
 
 Direct use of the socket needs at most 186 kB per unread response, but discards received bytes if a reset follows them. Linux's
 autogroups divide CPU time between POSIX sessions, and the generators share the validators'. In their own, they waited 1.5 s for a
-core in the last 1.25 s, in total, instead of 3.2-3.7 s. That change needs repeated runs and a test.
+core in the last 1.25 s, in total, instead of 3.2-3.7 s.
+
+**The rest was the harness.** `bench` now starts its generators in their own session. These runs alternated, on four cores that ran nothing else, with
+the same buffers and a commit window of 85 s. Each was stopped after its seal, and no deadline moved.
+
+| Generators' session | Late reveals of 200 | Largest start lag, ms | Slowest answer, s |
+|---|---|---|---|
+| The validators' | 11, 21, 0 | 198, 462, 95 | 68, 41, 41 |
+| Their own | 0, 0, 0 | 73, 101, 32 | 67, 85, 61 |
+
+The 32 late ones were scheduled at most 403 ms before the deadline, over 2 s after the send-by time. The generators finished passing 28 to their sockets
+after the deadline, and the others at most 24 ms before it. The schedule, the sizes and the product's code are the same in both rows.
+
+| Part | What remains |
+|---|---|
+| Product | With its smaller TLS buffers, it lost more than 0.3.0 in the old harness; they bound the memory of unread responses, and stay. On these four cores, receipts and the seal take up to 85 s. |
+| Harness | Sessions have no effect without autogroups, or in a cgroup with a CPU controller. The one run in a single session suggests that `bench` then still sends late. |
+
+The expected failure that demanded larger TLS reads was deleted: it asserted a buffer size, and no reveal was late with the present one.
 
 **Limits and cost.** The buffer is bounded by `net.ipv4.tcp_rmem`, which by default holds a few MB, and a reveal on another
-connection does not get it. Unread reveals use kernel memory. Not measured.
+connection does not get it. Unread reveals use kernel memory. Not measured. `bench` runs one more fork server, with an RSS of 373 MiB.
 
 **Tests.** `tests/storage/test_receive_buffers.py`, `tests/client/test_timely_transfers.py`, and
 `tests/storage/test_bodies.py::test_buffered_reads_are_processed_as_one_chunk`. The size of the send buffer has none.
+The session: `tests/bench/test_runs.py::test_generators_have_their_own_session_and_end_with_a_killed_run`.
