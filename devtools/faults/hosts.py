@@ -1,8 +1,11 @@
 """Runs a benchmark's nodes on virtual hosts, each with its own address, disk and clocks."""
 
 import asyncio
+import errno
+import os
 import pkgutil
 import random
+import re
 import time
 from collections.abc import AsyncIterator, Iterator, Mapping
 from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, contextmanager
@@ -29,6 +32,10 @@ _STALL_GAP_S = 0.1
 _MAX_CLOCK_STEP_S = 365 * 86_400
 _PARTIAL_CUT_PROBABILITY = 0.3  # per direction, so about half of the hosts stay connected
 _RESTART_TIMEOUT_S = 10  # another fault can cost the quorum during a rolling restart
+# What a coordinator, a storage node, a validator and a reference worker log once they have started.
+_STARTED_PATTERN = re.compile(
+    r" listens on | serves \d+ blobs |self-test passed|key \w+ in .+ has "
+)
 
 
 class VirtualHostNodes(MachineNodes):
@@ -51,6 +58,7 @@ class VirtualHostNodes(MachineNodes):
         self.network = VirtualNetwork(self._directory, sorted(names) + spare_hosts)
         names.update(spare_hosts)
         self._hosts = {name: name for name in names}  # by node name
+        self._log_offsets: dict[str, int] = {}  # at each node's latest start
         self.disks = {
             name: VirtualDisk(self._directory / f"{name}.ext4", context.data_directory / name)
             for name in names
@@ -107,6 +115,12 @@ class VirtualHostNodes(MachineNodes):
             }
             target = f"{__name__}:run_on_host"
         super().start_node(name, target, arguments, **options)
+
+    def restart_node(self, name: str) -> None:
+        """Start node `name` with its last arguments, and record where its new log lines begin."""
+        path = self.get_log_path(name)
+        self._log_offsets[name] = path.stat().st_size if path.exists() else 0
+        super().restart_node(name)
 
     def set_clock_offset(self, name: str, offset_s: float) -> None:
         """Step the wall clock of the Python process of node `name` to real time plus `offset_s`."""
@@ -175,18 +189,35 @@ class VirtualHostNodes(MachineNodes):
 
     @asynccontextmanager
     async def _fail_disk(self, name: str) -> AsyncIterator[None]:
-        """Fail the reads and writes of the running node `name` with EIO, then reboot its host."""
+        """Fail the reads and writes of the running node `name` with EIO, then reboot its host.
+
+        A node that has started must keep running. One that is still starting may exit with EIO.
+        """
         async with self._locks[name]:
+            is_starting = self.is_running(name) and not has_started(self._read_log(name))
+            if is_starting:
+                self.stopped_names.add(name)
             self.disks[name].drop_unsynced_writes()
             yield
-            if self.is_running(name):  # a restart would hide an unexpected exit
+            exit_code = self.get_exit_codes().get(name)  # a restart would hide an unexpected exit
+            if exit_code is None or (
+                is_starting and is_eio_at_start(exit_code, self._read_log(name))
+            ):
                 self.stopped_names.add(name)
                 self.kill_node(name)
                 await asyncio.to_thread(self.disks[name].remount)
                 self.restart_node(name)
                 self.stopped_names.discard(name)
             else:
+                if is_starting:
+                    self.stopped_names.discard(name)  # so that its exit fails the run
                 await asyncio.to_thread(self.disks[name].remount)
+
+    def _read_log(self, name: str) -> str:
+        """Return what node `name` has logged since its latest start."""
+        with self.get_log_path(name).open("a+b") as file:  # a new process may have no log yet
+            file.seek(self._log_offsets[name])
+            return file.read().decode(errors="replace")
 
     @asynccontextmanager
     async def _replace_host(self, name: str) -> AsyncIterator[None]:
@@ -234,6 +265,17 @@ class VirtualHostNodes(MachineNodes):
         self.set_clock_offset(name, self._rng.uniform(-1, 1) * _MAX_CLOCK_STEP_S)
         yield
         self.set_clock_offset(name, 0)
+
+
+def has_started(log_text: str) -> bool:
+    """Return whether the process that logged `log_text` has finished its start."""
+    return _STARTED_PATTERN.search(log_text) is not None
+
+
+def is_eio_at_start(exit_code: int, log_text: str) -> bool:
+    """Return whether a process exited with the message of EIO, before it had finished its start."""
+    last_line = log_text.rstrip().rpartition("\n")[2]
+    return exit_code == 1 and os.strerror(errno.EIO) in last_line and not has_started(log_text)
 
 
 def run_on_host(
