@@ -3,7 +3,11 @@
 import sqlite3
 from contextlib import closing
 
-from hearthline.coordinator.addresses import FREE_ADDRESS_CHANGE_COUNT, MAX_UNREWARDED_ADDRESS_COUNT
+from hearthline.coordinator.addresses import (
+    FREE_ADDRESS_CHANGE_COUNT,
+    MAX_UNREWARDED_ADDRESS_COUNT,
+    RESERVED_ADDRESS_COUNT,
+)
 from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.protocol.crypto import get_public_key
 from tests.coordinator.test_address_patterns import submit_address
@@ -32,6 +36,18 @@ async def test_anonymous_keys_store_a_bounded_number_of_addresses(cluster):
     while not (await cluster.client.get_account(get_public_key(key))).vested:
         await cluster.run_round(1)
     await submit_address(cluster, key, "address")
+
+
+async def test_other_keys_cannot_block_the_correction_of_an_address(cluster):
+    key = derive_key("worker")
+    await submit_address(cluster, key, "mistyped", 0)
+    store_addresses(cluster, (f"{index:064x}" for index in range(MAX_UNREWARDED_ADDRESS_COUNT)))
+    for number in range(1, RESERVED_ADDRESS_COUNT):
+        await submit_address(cluster, key, f"address-{number}", number)
+        account = await cluster.client.get_account(get_public_key(key))
+        assert account.payout_address.address == f"address-{number}"
+    request = submit_address(cluster, key, "address", RESERVED_ADDRESS_COUNT)
+    assert await get_refusal_code(request) == "pool_full"
 
 
 async def test_further_changes_of_one_key_need_a_reward_each(cluster):

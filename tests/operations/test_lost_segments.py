@@ -6,6 +6,8 @@ import pytest
 
 from hearthline.model.standard_library import list_pool_files
 from hearthline.pool.held_out import read_held_out_tokens
+from hearthline.pool.segments import read_segment_records
+from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.support.corpus import generate_texts, write_json_lines
 from tests.support.operations import invoke_json, wait_for_storage
 
@@ -61,6 +63,44 @@ def test_repeated_changes_after_a_restore_give_the_same_segments(nodes, tmp_path
     invoke_json("pool", "withdraw-data", path, 2)
     segments = invoke_json("pool", "list-data", path)
     assert [segment["is_withdrawn"] for segment in segments] == [False, True, True, False]
+
+
+def interrupt_addition(nodes, paths):
+    """Build a segment from `paths` without uploading its training file, and return its record."""
+    nodes.kill_node("storage-0")
+    with pytest.raises(RefusedError):
+        invoke_json("pool", "add-data", nodes.pool.path, *paths)
+    nodes.restart_node("storage-0")
+    wait_for_storage(nodes.pool)
+    return read_segment_records(nodes.pool.path, ())[-1]
+
+
+def test_cancelled_addition_is_not_published_with_other_files(nodes):
+    path = nodes.pool.path
+    cancelled = interrupt_addition(nodes, FILES[15:100]).segment
+    for paths in (FILES[100:150], FILES[15:90]):
+        with pytest.raises(HearthlineError, match="interrupted add-data left segment 1"):
+            invoke_json("pool", "add-data", path, *paths)
+    assert len(read_segment_records(path, ())) == 2
+    invoke_json("pool", "withdraw-data", path, 1)
+    assert invoke_json("pool", "add-data", path)["segments"] == []
+    (segment,) = invoke_json("pool", "add-data", path, *FILES[15:90])["segments"]
+    assert segment["training"]["digest"] != cancelled.training.digest
+    segments = invoke_json("pool", "list-data", path)
+    assert [item["is_withdrawn"] for item in segments] == [False, True, False]
+
+
+def test_restore_publishes_an_interrupted_addition_only_with_its_files(nodes, tmp_path):
+    path = nodes.pool.path
+    number = invoke_json("pool", "backup", path, tmp_path / "backup")["final_round_number"]
+    lost_segments = invoke_json("pool", "add-data", path, *FILES[15:60])["segments"]
+    interrupted = interrupt_addition(nodes, FILES[60:100]).segment
+    restore_pool(nodes, tmp_path / "backup", f"--last-opened-round={number}")
+    result = invoke_json("pool", "add-data", path)
+    assert result["segments"] == lost_segments
+    assert "segment 2 was incomplete" in result["report"]["notes"][0]
+    (segment,) = invoke_json("pool", "add-data", path, *FILES[60:100])["segments"]
+    assert segment["held_out_digest"] == interrupted.held_out_digest
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file shows the lost additions")

@@ -429,10 +429,33 @@ async def test_refund_in_an_export_of_lost_rounds_is_not_paid_again(
         new_records = operator.records[lost_count:]
         assert any(record.header.refunded_amount for record in new_records) == is_refunded_again
         operator.paid_through_round = paid_round
+        # Each lost audit round counts as a `round_reward`. The original budget is still asserted.
+        budget = PARAMETERS.total_budget + lost_count * ROUND_REWARD
+        await operator.cluster.change_parameters(total_budget=budget)
         await operator.settle_rewards()
     _, *settlements = read_settlement_files(operator.cluster.pool, 1)
     paid_keys = {payment.key for settlement in settlements for payment in settlement.payments}
     assert paid_keys and paid_keys.isdisjoint(map(get_public_key, WORKERS))
+
+
+@pytest.mark.parametrize("is_resumed_first", [False, True])
+async def test_exports_of_lost_rounds_count_toward_the_budget(start_operator, is_resumed_first):
+    async with start_operator(version=3) as operator:
+        while not (await operator.client.get_status()).stop_reason:
+            await operator.run_round(HONEST_COUNT)
+        await operator.run_audits()
+        operator.paid_through_round = operator.records[-1].header.round_number
+        await operator.restore_backup(0)
+        await operator.upgrade_pool()
+        if is_resumed_first:
+            await operator.run_round(HONEST_COUNT)
+            await operator.run_audits()
+        await operator.settle_rewards()
+        assert "total_budget" in (await operator.client.get_status()).stop_reason
+        assert operator.refusal_count == is_resumed_first
+        await operator.restore_backup(0)
+        assert (await operator.client.get_status()).spent_amount >= PARAMETERS.total_budget
+    assert [item.is_paid for item in read_settlement_files(operator.cluster.pool, 1)] == [True]
 
 
 async def test_second_restore_keeps_the_exports_of_lost_rounds(start_operator):

@@ -43,7 +43,7 @@ def add_pool_data(
     result = run_as_operator(
         pool_path, lambda connection, pool: add_data(connection, pool, *arguments)
     )
-    for line in result.report.list_lines() if paths else ():
+    for line in result.report.list_lines() if paths else result.report.notes:
         print_progress(line)
     text = (
         f"Published {len(result.segments)} segment(s); found {result.document_count:,} new "
@@ -85,6 +85,7 @@ def withdraw_pool_data(
     """Stop training and scoring on a data segment, from the next round on.
 
     Its training text stays public. Corrected files can be added again.
+    This also discards the segment of an interrupted add-data.
     """
     from hearthline.operations.add_data import withdraw_data
 

@@ -11,6 +11,7 @@ from hearthline.protocol.ledger.accounts import Account
 # Every address change stays in the database and in each snapshot.
 MAX_UNREWARDED_ADDRESS_COUNT = 50_000  # of all keys without vested pay
 FREE_ADDRESS_CHANGE_COUNT = 100  # of one key; each further one needs newly vested pay
+RESERVED_ADDRESS_COUNT = 4  # of a key with an address, so that other keys cannot block a correction
 _MATCH_TIMEOUT_S = 0.1  # of the process's CPU time; a pattern that backtracks may need years
 _COUNT_UNREWARDED = """
 SELECT count(*) FROM address_changes LEFT JOIN accounts USING (key) WHERE coalesce(vested, 0) = 0
@@ -44,16 +45,22 @@ async def check_address_format(address: str, pattern: str) -> None:
 
 def check_address_limits(connection: Connection, account: Account) -> None:
     """Refuse a further address of `account` unless its work or stake, or a free row, covers it."""
-    if not (account.vested or account.stake):
+    query = "SELECT count(*), count(address), max(after_round) FROM address_changes WHERE key = ?"
+    change_count, address_count, change_round = connection.execute(query, (account.key,)).fetchone()
+    has_reserved_row = account.payout_address is not None and address_count < RESERVED_ADDRESS_COUNT
+    if not (account.vested or account.stake or has_reserved_row):
         (unrewarded_count,) = connection.execute(_COUNT_UNREWARDED).fetchone()
         if unrewarded_count >= MAX_UNREWARDED_ADDRESS_COUNT:
+            consequence = (
+                f"Until then, its present address applies, since it has set {address_count}"
+                if account.payout_address
+                else "Its pay waits for the address"
+            )
             raise RefusedError(
                 ErrorCode.POOL_FULL,
                 f"the pool stores {MAX_UNREWARDED_ADDRESS_COUNT:,} payout addresses of keys "
-                "without vested pay; set this one once the key has some, which waits for it",
+                f"without vested pay; set this one once the key has some. {consequence}",
             )
-    query = "SELECT count(*), max(after_round) FROM address_changes WHERE key = ?"
-    change_count, change_round = connection.execute(query, (account.key,)).fetchone()
     if account.payout_address is None or change_count < FREE_ADDRESS_CHANGE_COUNT:
         return
     if not any(entry.vested and entry.round_number > change_round for entry in account.entries):

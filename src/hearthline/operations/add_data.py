@@ -57,19 +57,30 @@ async def add_data(
     `overrides` holds the fields of `CorpusOptions` that the operator has set.
     A segment that was built but is not in the log, after an interruption or a restore, is
     published first: its training file may already be public, so it is never split again.
+    An interrupted addition may be a cancelled one, so `paths` must have all of its documents.
+    A call without `paths` completes it too, unless the pool has been restored since.
     """
     options, report = CorpusOptions(**overrides), DataReport()
     async with lock_file(pool.path / DATA_LOCK_FILE):
         logged = await connection.coordinator.get_segments()
         await _withdraw_lost_segments(connection, pool, logged, report)
         records = read_segment_records(pool.path, logged)
-        unlogged = (record.segment for record in records[len(logged) :])
-        segments = [segment for segment in unlogged if not segment.is_withdrawn]
+        unlogged = [record for record in records[len(logged) :] if not record.segment.is_withdrawn]
+        segments = []
+        for record in unlogged:
+            if paths or record.publication != "unknown":
+                segments.append(record.segment)
+            else:
+                report.notes.append(
+                    f"The addition of data segment {record.segment_index} was incomplete before "
+                    "the restore; repeat it with its files, or discard it with `withdraw-data`"
+                )
         if paths:
             segments += await asyncio.to_thread(
                 _build_segments,
                 pool,
                 records,
+                [record for record in unlogged if record.publication != "complete"],
                 await _fetch_open_segments(connection),
                 paths,
                 options,
@@ -123,16 +134,27 @@ async def list_data(connection: PoolClients, pool: PoolDirectory) -> list[DataSe
 async def withdraw_data(
     connection: PoolClients, pool: PoolDirectory, segment_index: int
 ) -> Forecast:
-    """Stop drawing shards and batches from a segment. Its training file stays public."""
+    """Stop drawing shards and batches from a segment. Its training file stays public.
+
+    A segment that is built but not in the log is discarded, so that `add-data` never publishes it.
+    """
     async with lock_file(pool.path / DATA_LOCK_FILE):
         logged = await connection.coordinator.get_segments()
         segments = list_numbered_segments(pool.path, logged)
-        if not 0 <= segment_index < len(segments):
+        if 0 <= segment_index < len(segments):
+            segment = segments[segment_index]
+        elif record := _find_unlogged_record(pool, logged, segment_index):
+            if not record.segment.is_withdrawn:
+                is_private = record.publication == "pending"  # no round has drawn its batches
+                private_count = record.segment.held_out_batch_count if is_private else 0
+                mark_segment_withdrawn(pool.path, record.segment, private_count)
+            segment = replace(record.segment, is_withdrawn=True)
+        else:
             raise HearthlineError(
                 f"the pool has data segments 0 to {len(segments) - 1}, "
                 f"but no segment {segment_index}"
             )
-        if not (segment := segments[segment_index]).is_withdrawn:
+        if not segment.is_withdrawn:
             logged_index = logged.index(segment)
             start = await _fetch_withdrawal_start(connection, logged[logged_index + 1 :])
             mark_segment_withdrawn(pool.path, segment, start=start)
@@ -144,6 +166,15 @@ async def withdraw_data(
             counts = await _count_withdrawn_batches(connection, segment, record.withdrawal_start)
             mark_segment_withdrawn(pool.path, segment, *counts)
     return await fetch_forecast(connection)
+
+
+def _find_unlogged_record(
+    pool: PoolDirectory, logged: Sequence[DataSegment], segment_index: int
+) -> SegmentRecord | None:
+    records = read_segment_records(pool.path, ())
+    digests = {segment.held_out_digest for segment in logged}
+    unlogged = (record for record in records if record.segment.held_out_digest not in digests)
+    return next((record for record in unlogged if record.segment_index == segment_index), None)
 
 
 async def _fetch_withdrawal_start(
@@ -220,6 +251,7 @@ def _inherit_options(records: Sequence[SegmentRecord], options: CorpusOptions) -
 def _build_segments(
     pool: PoolDirectory,
     records: Sequence[SegmentRecord],
+    pending_records: Sequence[SegmentRecord],
     open_segments: Sequence[DataSegment],
     paths: Sequence[Path],
     options: CorpusOptions,
@@ -248,6 +280,7 @@ def _build_segments(
         SegmentPlan(batch_sequence_count=row_count, sequence_length=length),
         report,
         records=records,
+        pending_records=pending_records,
         open_segments=open_segments,
         evaluation_batches=[decode_tokens(row_count, length, evaluation_set)],
         report_progress=ProgressReporter("Tokenizing", report_progress).report_share,
@@ -272,6 +305,8 @@ async def _publish_segment(
     await connection.storage.upload_public_file(training_path)
     segment = replace(segment, row_tree=await _publish_row_tree(connection, pool, segment))
     await connection.append_entry(AddData(segment))
+    if record := find_segment_record(pool.path, segment):
+        write_segment_record(pool.path, replace(record, publication="complete"))
     return segment
 
 

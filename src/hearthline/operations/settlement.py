@@ -149,10 +149,14 @@ async def _check_budget(connection: PoolClients, history: SettlementHistory) -> 
     """Raise if a restored pool owes rewards whose budget has been paid out for lost rounds."""
     budget = (await connection.coordinator.get_parameters()).total_budget
     amount = history.payable_amount + sum(item.total_amount for item in history.settlements)
-    if 0 < budget < amount and (await connection.coordinator.get_status()).lost_rounds:
+    status = await connection.coordinator.get_status()
+    exported_round = next((item.last_round for item in history.settlements if item.is_paid), 0)
+    if any(first <= exported_round <= last for first, last in status.lost_rounds):
+        amount = max(amount, status.spent_amount)  # no settlement lists the lost rounds' exports
+    if 0 < budget < amount and status.lost_rounds:
         raise HearthlineError(
-            f"with this settlement, the restored pool would have paid {amount}, more than "
-            f"total_budget ({budget}); nothing was recorded. To pay it, raise total_budget"
+            f"the restored pool has paid or owes up to {amount}, more than total_budget "
+            f"({budget}); no new payment was recorded. To pay the rest, raise total_budget"
         )
 
 

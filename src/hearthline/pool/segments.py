@@ -36,6 +36,8 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     final_batch_count: int = 0  # and its first batches, which no open round can use
     withdrawal_start: WithdrawalStart | None = None  # until both counts are computed from it
     is_withdrawal_lost: bool = False  # from a restore until the operator repeats `withdraw-data`
+    # "pending" until `add-data` has logged it. A restore turns "pending" into "unknown".
+    publication: Literal["complete", "pending", "unknown"] = "complete"
 
     @property
     def excludes_documents(self) -> bool:
@@ -91,8 +93,14 @@ def mark_segment_withdrawn(
 
 
 def mark_lost_withdrawals(pool_path: Path, backup_path: Path) -> None:
-    """Keep a repeated `add-data` from adding documents that were withdrawn after the backup."""
+    """Keep a repeated `add-data` from adding documents that were withdrawn after the backup.
+
+    The lost log may have had a segment that is pending in this copy of its record.
+    """
     for record in read_segment_records(pool_path, ()):
+        if record.publication == "pending":
+            record = replace(record, publication="unknown")
+            write_segment_record(pool_path, record)
         if record.segment.is_withdrawn:
             saved = find_segment_record(backup_path, record.segment)
             is_lost = record.is_withdrawal_lost or not saved or saved.excludes_documents

@@ -237,14 +237,19 @@ class PoolState(msgspec.Struct, kw_only=True):
         if entry.number != count + 1:
             return Refusal(ErrorCode.MALFORMED, f"number is {entry.number}, expected {count + 1}")
         settled_round = self.settled_rounds[-1] if count else 0
-        if not settled_round <= entry.last_round <= self.final_round_number:
+        last_round, pool_rules = entry.last_round, get_rules(self.protocol_version)
+        is_export = entry.is_paid and not count
+        is_lost = any(first <= last_round <= last for first, last in self.lost_rounds)
+        if is_export and is_lost and pool_rules.records_lost_exports:
+            last_round = min(last_round, self.final_round_number)
+        if not settled_round <= last_round <= self.final_round_number:
             return Refusal(
                 ErrorCode.WRONG_ROUND,
                 f"last_round is {entry.last_round}, but rounds up to {settled_round} are settled "
                 f"and rounds up to {self.final_round_number} are final",
             )
-        self.settled_rounds.append(entry.last_round)
-        if entry.is_paid and not count and get_rules(self.protocol_version).counts_lost_payouts:
+        self.settled_rounds.append(last_round)
+        if is_export and pool_rules.counts_lost_payouts:
             self.count_lost_payouts(entry.last_round)
         self.vesting.refunds.restored_refunds = []
         return None

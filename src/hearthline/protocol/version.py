@@ -38,6 +38,7 @@ class ProtocolRules(_Version3Rules, frozen=True, kw_only=True):
     limits_overdue_delay: bool  # single answers cannot postpone `is_overdue` indefinitely
     keeps_retirements: bool  # a retired key's deposit is refused, also before its stake is free
     refuses_repeated_settlements: bool  # so that only one command reports a settlement as new
+    records_lost_exports: bool  # before the next round is final, so that it cannot spend them again
     waives_by_round: bool  # a waiver vests no later round's pay, and nothing in an abandoned round
     limits_audit_backoff: bool  # a stalled audit is deferred for at most `MAX_RETRY_DELAY` rounds
     bounds_leaves: bool  # a wave has further leaves for a committee whose report would be too large

@@ -4,6 +4,7 @@ import itertools
 import math
 import tempfile
 import time
+from array import array
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from functools import partial
@@ -125,6 +126,7 @@ class SegmentBuilder:
     `report` receives what is kept and dropped, and `report_progress` the share of the input that
     has been read, with the seconds spent on it. `report_line` announces later steps.
     `open_segments` are those of the open round, whose batches stay private despite a withdrawal.
+    `pending_records` are the unpublished `records`, all of whose documents the input must have.
     """
 
     def __init__(
@@ -136,6 +138,7 @@ class SegmentBuilder:
         report: DataReport,
         *,
         records: Sequence[SegmentRecord] = (),
+        pending_records: Sequence[SegmentRecord] = (),
         open_segments: Sequence[DataSegment] = (),
         evaluation_batches: Sequence[Tokens] = (),
         report_progress: Callable[[float, float], None] = lambda share, elapsed_s: None,
@@ -147,6 +150,8 @@ class SegmentBuilder:
         self._plan = plan
         self._report = report
         self._records = records
+        self._pending_records = pending_records
+        self._input_fingerprints = array("Q")  # for the comparison with `pending_records`
         self._open_digests = {segment.held_out_digest for segment in open_segments}
         self._evaluation_batches = evaluation_batches
         self._report_progress = report_progress
@@ -163,6 +168,7 @@ class SegmentBuilder:
         """Write the files and the record for the new documents in `sources`."""
         with tempfile.TemporaryFile(dir=self._pool_path) as file:
             spool = Spool(file, self._tokenizer, self._read_new_documents(sources, options))
+            self._check_pending_records()
             distinct, long_fingerprints = self._find_distinct_documents(spool)
             kept = eligible = usable = self._select_documents(spool, distinct)
             finder = OverlapFinder(spool, self._tokenizer)
@@ -181,9 +187,23 @@ class SegmentBuilder:
             options.fields,
             options.text_unit or "file",
             options.answer_field,
+            publication="pending" if self._records else "complete",  # the genesis has segment 0
         )
         write_segment_record(self._pool_path, record)
         return built
+
+    def _check_pending_records(self) -> None:
+        """Raise unless the input repeats the interrupted additions, which may be cancelled ones."""
+        self._input_fingerprints.extend(fingerprint for fingerprint, _ in self._long_texts)
+        for record in self._pending_records:
+            fingerprints = np.frombuffer(record.fingerprints, "<u8")
+            if not np.isin(fingerprints, np.asarray(self._input_fingerprints)).all():
+                index = record.segment_index
+                raise HearthlineError(
+                    f"an interrupted add-data left segment {index}, which has documents that are "
+                    "not in these files; nothing was published. Repeat that command, or discard "
+                    f"the segment with `hearthline pool withdraw-data {self._pool_path} {index}`"
+                )
 
     def _read_new_documents(
         self, sources: Sequence[Source], options: CorpusOptions
@@ -195,6 +215,8 @@ class SegmentBuilder:
             if document.is_first:
                 first_index = document_count
             fingerprint = compute_fingerprint(key, document.content or document.text)
+            if self._pending_records:
+                self._input_fingerprints.append(fingerprint)
             if self._records and (
                 fingerprint in self._known or self._has_legacy_fingerprint(key, document)
             ):
