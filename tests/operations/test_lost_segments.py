@@ -65,6 +65,18 @@ def test_repeated_changes_after_a_restore_give_the_same_segments(nodes, tmp_path
     assert [segment["is_withdrawn"] for segment in segments] == [False, True, True, False]
 
 
+def test_backup_right_after_a_move_has_change_records(nodes, tmp_path):
+    path = nodes.pool.path
+    number = invoke_json("pool", "backup", path, tmp_path / "first")["final_round_number"]
+    (path / "usage-limits.json").unlink()  # as in a new directory
+    option = f"--last-opened-round={number + 1}"
+    assert not restore_pool(nodes, tmp_path / "first", option, "--keep-held-out")[
+        "has_change_records"
+    ]
+    invoke_json("pool", "backup", path, tmp_path / "second")
+    assert restore_pool(nodes, tmp_path / "second", option)["has_change_records"]
+
+
 def interrupt_addition(nodes, paths):
     """Build a segment from `paths` without uploading its training file, and return its record."""
     nodes.kill_node("storage-0")

@@ -458,6 +458,25 @@ async def test_exports_of_lost_rounds_count_toward_the_budget(start_operator, is
     assert [item.is_paid for item in read_settlement_files(operator.cluster.pool, 1)] == [True]
 
 
+@pytest.mark.parametrize("is_last_round_lost", [False, True])
+async def test_newer_backup_does_not_repeat_exported_rounds(start_operator, is_last_round_lost):
+    async with start_operator(version=3) as operator:
+        await set_addresses(operator.cluster, [*operator.cluster.validator_keys, *WORKERS])
+        await operator.run_round(HONEST_COUNT)
+        await operator.run_audits()
+        await operator.create_backup()
+        if is_last_round_lost:
+            await operator.run_round(HONEST_COUNT)
+        operator.paid_through_round = operator.records[-1].header.round_number
+        for index in (0, 1):
+            await operator.restore_backup(index)
+            await operator.upgrade_pool()
+            await operator.cluster.change_parameters(total_budget=0)
+            await operator.settle_rewards()
+            assert not (await operator.client.get_settlement_history()).payable_amount
+    assert [item.is_paid for item in read_settlement_files(operator.cluster.pool, 1)] == [True]
+
+
 async def test_second_restore_keeps_the_exports_of_lost_rounds(start_operator):
     async with start_operator(version=3) as operator:
         await operator.run_round(HONEST_COUNT)

@@ -82,7 +82,10 @@ class AddressChange(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class WriteOff(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """What settlements up to `settlement_number` paid for rounds that a restore lost."""
+    """What settlements up to `settlement_number` paid for rounds that a restore lost.
+
+    Number 0 has a negative `amount`: what exports of ranges paid beyond settlement 1.
+    """
 
     settlement_number: int
     key: PublicKey

@@ -174,10 +174,18 @@ def insert_settlement(connection: Connection, settlement: RecordedSettlement) ->
 
 
 def insert_lost_settlement(
-    connection: Connection, settlement: RecordedSettlement
+    connection: Connection,
+    settlement: RecordedSettlement,
+    restored_refunds: Iterable[tuple[int, PublicKey, int]],
 ) -> dict[PublicKey, int]:
     """Store a settlement from after the backup; write off and return its pay for lost rounds."""
     insert_settlement(connection, settlement)
+    if settlement.covers_lost_exports:  # it lists only the awards of the backup that it was made on
+        listed_amounts = {payment.key: payment.amount for payment in settlement.payments}
+        _, rows = _read_exported_amounts(connection, settlement.last_round, restored_refunds)
+        for key, _, amount in rows:
+            if (unlisted_amount := amount - listed_amounts.get(key, 0)) > 0:
+                insert_write_off(connection, WriteOff(0, key, -unlisted_amount))
     query = "SELECT key, paid - awarded + forfeited AS excess FROM accounts WHERE excess > 0"
     excesses: dict[PublicKey, int] = dict(connection.execute(query))
     for key, excess in excesses.items():

@@ -133,14 +133,14 @@ def rebase_database(
             state.revoke_stakes(keys.union(drawn_keys).difference(operator_keys))
         with connection:
             lost_amounts: Counter[PublicKey] = Counter()
+            refunds = state.vesting.refunds.restored_refunds
             for settlement in settlements:
-                lost_amounts.update(insert_lost_settlement(connection, settlement))
+                lost_amounts.update(insert_lost_settlement(connection, settlement, refunds))
             state.progress.spent_amount += lost_amounts.total()
             if state.next_round_number > state.final_round_number + 1:
                 state.vesting.refunds.add_lost_payments(lost_amounts)
             for settlement in settlements:
-                # Without addresses, it stands for exports of rounds that an earlier restore lost.
-                if settlement.is_paid and not any(item.address for item in settlement.payments):
+                if settlement.covers_lost_exports:
                     state.count_lost_payouts(settlement.last_round)
             state.progress.prepaid_amounts = read_prepaid_amounts(connection)
             machine_state = machine.get_checkpoint()

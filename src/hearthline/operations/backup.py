@@ -74,7 +74,9 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
             state = await _copy_current_database(connection, pool, path / DATABASE_FILE_NAME)
             read_segment_records(pool.path, await coordinator.get_segments())
             await asyncio.to_thread(_copy_pool_files, pool.path, path)
-        record_usage_limit(pool.path, build_usage_limit(state.final_round_number, state.parameters))
+        limit = build_usage_limit(state.final_round_number, state.parameters)
+        digest = files.compute_blob_ref(path / DATABASE_FILE_NAME).digest
+        record_usage_limit(pool.path, msgspec.structs.replace(limit, backup_digest=digest))
         missing_names = await fetch_missing_data(connection, pool, state, path)
         missing_rounds: set[int] = set()
         for blob, round_numbers in await _list_required_models(connection, state):

@@ -95,12 +95,14 @@ async def restore_backup(
     _check_target(manifest, pool_path, config)
     final_round = manifest.final_round_number
     limits = read_usage_limits(pool_path, final_round)
+    # Earlier releases record no `backup_digest`.
     # Only the backup's own directory has an entry for its round before any later restore's.
     original_limits = itertools.takewhile(
         lambda limit: not limit.restore_point or limit.round_number == final_round, limits
     )
     round_numbers = {limit.round_number for limit in original_limits}
-    has_records = assume_no_changes or final_round in round_numbers
+    is_own_backup = manifest.files[DATABASE_FILE_NAME] in {limit.backup_digest for limit in limits}
+    has_records = assume_no_changes or is_own_backup or final_round in round_numbers
     point = next((limit.restore_point for limit in reversed(limits) if limit.restore_point), None)
     if point and point.next_round_number > manifest.opened_round_number:
         manifest = _advance_manifest(manifest, point)

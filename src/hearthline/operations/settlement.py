@@ -150,9 +150,8 @@ async def _check_budget(connection: PoolClients, history: SettlementHistory) -> 
     budget = (await connection.coordinator.get_parameters()).total_budget
     amount = history.payable_amount + sum(item.total_amount for item in history.settlements)
     status = await connection.coordinator.get_status()
-    exported_round = next((item.last_round for item in history.settlements if item.is_paid), 0)
-    if any(first <= exported_round <= last for first, last in status.lost_rounds):
-        amount = max(amount, status.spent_amount)  # no settlement lists the lost rounds' exports
+    if any(item.is_paid for item in history.settlements):
+        amount = max(amount, status.spent_amount)  # after a restore, it may list only some exports
     if 0 < budget < amount and status.lost_rounds:
         raise HearthlineError(
             f"the restored pool has paid or owes up to {amount}, more than total_budget "

@@ -33,6 +33,7 @@ class UsageLimit(msgspec.Struct, frozen=True, omit_defaults=True):
     commit_window_ms: int
     gradient_batch_count: int
     restore_point: RestorePoint | None = None
+    backup_digest: Digest | None = None  # of the database of the backup that recorded this limit
 
 
 def build_usage_limit(round_number: int, parameters: Parameters) -> UsageLimit:

@@ -60,6 +60,12 @@ class RecordedSettlement(Settlement, frozen=True, kw_only=True):
     signature: Signature  # of `summary`, by the pool key
 
     @property
+    def covers_lost_exports(self) -> bool:
+        """Whether it stands for exports of rounds that a restore had lost, with their addresses."""
+        has_address = any(payment.address for payment in self.payments)
+        return self.is_paid and not has_address and not self.carried_amount
+
+    @property
     def summary(self) -> "SettlementSummary":
         """What the pool has signed."""
         return summarize_settlement(self, self.number, self.carried_amount, self.is_paid)
