@@ -126,6 +126,15 @@ async def _withdraw_lost_segments(
             )
 
 
+def _find_unlogged_record(
+    pool: PoolDirectory, logged: Sequence[DataSegment], segment_index: int
+) -> SegmentRecord | None:
+    records = read_segment_records(pool.path, ())
+    digests = {segment.held_out_digest for segment in logged}
+    unlogged = (record for record in records if record.segment.held_out_digest not in digests)
+    return next((record for record in unlogged if record.segment_index == segment_index), None)
+
+
 async def list_data(connection: PoolClients, pool: PoolDirectory) -> list[DataSegment]:
     """Return the segments at the indexes that `withdraw_data` takes, which no restore changes."""
     return list_numbered_segments(pool.path, await connection.coordinator.get_segments())
@@ -166,15 +175,6 @@ async def withdraw_data(
             counts = await _count_withdrawn_batches(connection, segment, record.withdrawal_start)
             mark_segment_withdrawn(pool.path, segment, *counts)
     return await fetch_forecast(connection)
-
-
-def _find_unlogged_record(
-    pool: PoolDirectory, logged: Sequence[DataSegment], segment_index: int
-) -> SegmentRecord | None:
-    records = read_segment_records(pool.path, ())
-    digests = {segment.held_out_digest for segment in logged}
-    unlogged = (record for record in records if record.segment.held_out_digest not in digests)
-    return next((record for record in unlogged if record.segment_index == segment_index), None)
 
 
 async def _fetch_withdrawal_start(
