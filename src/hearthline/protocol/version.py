@@ -41,6 +41,7 @@ class ProtocolRules(_Version3Rules, frozen=True, kw_only=True):
     records_lost_exports: bool  # before the next round is final, so that it cannot spend them again
     waives_by_round: bool  # a waiver vests no later round's pay, and nothing in an abandoned round
     limits_audit_backoff: bool  # a stalled audit is deferred for at most `MAX_RETRY_DELAY` rounds
+    gathers_repeated_sums: bool  # on one node, which can then join them without its peers
     bounds_leaves: bool  # a wave has further leaves for a committee whose report would be too large
     checks_addresses_before_logging: bool  # the state machine runs no regular expression
     caps_credit_by_reference: bool  # `max_credit` is a multiple of `reference_credit`

@@ -31,7 +31,10 @@ def list_sum_nodes(
         return []
     if task.part_length:  # the range sums wait for the node with the most such sums
         return storage.placement.select_by_index(task.sum_index)
-    return storage.rank_join_nodes(spec, round_number)[:JOIN_NODE_COUNT]
+    names = storage.rank_join_nodes(spec, round_number)[:JOIN_NODE_COUNT]
+    if task.reissue_number and names:  # they may not reach each other, so each in turn gets all
+        return [names[(task.reissue_number - 1) % len(names)]]
+    return names
 
 
 class SumComputer:

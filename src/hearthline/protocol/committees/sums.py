@@ -92,6 +92,13 @@ class SumAssigner:
         self._balances: Counter[int] = Counter()  # uploaded minus missed sums
         self._holder_counts: Counter[int] = Counter()
         self._cursor = self._download_cursor = 0
+        self._reissue_times_ms: set[int] = set()
+
+    def record_reissue(self) -> int:
+        """Return the `reissue_number` of a finished sum that is opened again now."""
+        if self.registry.opening.protocol_rules.gathers_repeated_sums:
+            self._reissue_times_ms.add(self.registry.clock_ms)
+        return len(self._reissue_times_ms)
 
     def is_reliable(self, validator: int) -> bool:
         """Return whether `validator` answers, and has missed no more sums than it uploaded."""
@@ -191,6 +198,7 @@ class Sum(OpenTask):
         super().__init__(self.assigner.registry, order)
         self.cohort.open_count += bool(self.terms)
         self._index = next(self.assigner.sum_indexes)
+        self._reissue_number = self.assigner.record_reissue() if self.entry else 0
         self._build_task()
         self.extend_draws(self._assignee_count)
         self.draw_missing(len(self.registry.keys))
@@ -270,5 +278,5 @@ class Sum(OpenTask):
     def _build_task(self) -> None:
         self._task_sources: tuple[object, ...] = self._collect_task_sources()
         inputs = tuple(term.build_input() for term in self.terms)
-        self.task = SumTask(self.task_id, inputs, *self.layout, self._index)
+        self.task = SumTask(self.task_id, inputs, *self.layout, self._index, self._reissue_number)
         self._input_digest = compute_sum_input_digest(self.task)

@@ -107,6 +107,7 @@ class SumTask(_Event, frozen=True):
     part_length: int
     divisor: int
     sum_index: int = 0  # in the round; it spreads the sums evenly over the storage nodes
+    reissue_number: int = 0  # from 1; sums that were reissued together have the same one
 
 
 class StepTask(_Event, frozen=True):
