@@ -3,6 +3,7 @@
 - **Found by:** a tester who did not write the code.
 - **How it showed:** Public pages were added from two crawls, each with its own header. 1,654 of 1,864 held-out sequences were public.
 - **Cause:** An n-gram that the addition had twice counted as boilerplate. An earlier fix was undone with [the comparison of whole answers](add-data-holds-out-public-answers.md), and had no test for plain text.
-- **Fix:** Both comparisons use one limit: plain text is boilerplate only in over a quarter of the documents, and more than eight.
-- **Cost:** A document that is three quarters public boilerplate of a smaller source is not held out.
+- **Fix:** Public plain text is boilerplate only in over 1% of the added documents, and more than eight.
+- **Failed attempts and wrong guesses:** A quarter of the documents. A tester showed that 1,500 new texts in five public templates then counted as duplicates.
+- **Cost:** A document that is three quarters a rarer public template is not held out. An addition of only such documents counts as duplicates.
 - **Test:** `tests/corpus/test_builder.py::test_public_text_that_an_addition_repeats_is_not_held_out`

@@ -296,3 +296,19 @@ def test_answer_with_several_prompts_is_in_only_one_split(tmp_path, prompt_count
     held_out = find_markers(store.read_held_out(segment))
     assert held_out and not held_out & find_markers(store.read_training(segment))
     assert not store.report.notes
+
+
+def test_each_of_many_classes_has_training_examples(tmp_path):
+    store, labels = SegmentStore(tmp_path, sequence_length=512), generate_texts(150, 3, 4)
+    pairs = zip(generate_texts(3000, 2), labels * 20, strict=True)
+    segment = store.add_records([{"prompt": a, "completion": b} for a, b in pairs]).segment
+    markers = find_markers(store.read_training(segment))
+    assert {label.split()[0].encode() for label in labels} <= markers
+    assert not store.report.notes
+
+
+def test_new_texts_in_public_templates_are_added(store):
+    templates = generate_texts(5, 2, 200) * 60
+    for texts in (TEXTS, NEW_TEXTS):
+        store.add_texts([f"{templates[index]} {text}" for index, text in enumerate(texts)])
+        assert store.report.document_count == len(texts)

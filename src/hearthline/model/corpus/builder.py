@@ -49,7 +49,7 @@ _SEQUENCE_LENGTH_STEP = 16
 _NEW_SHARE = 0.2
 _NEAR_DUPLICATE_SHARE = 0.5
 _PUBLIC_SHARE = 0.75
-_MAX_REVISION_COUNT = 8  # texts that can share a passage which is no boilerplate
+_MAX_COPY_COUNT = 8  # a passage or answer in so few documents is no boilerplate or class label
 _MAX_EXAMPLE_TOKEN_COUNT = 64  # of plain text; a conversation is shown whole
 
 
@@ -95,15 +95,9 @@ def choose_sequence_length(lengths: NDArray[np.int32], max_length: int) -> int:
     return min(max_length, _SEQUENCE_LENGTH_STEP * math.ceil(fitting.max() / _SEQUENCE_LENGTH_STEP))
 
 
-def _compute_occurrence_limits(
-    spool: Spool, mask: Mask, conversation_limit: int
-) -> NDArray[np.int32]:
-    """Return, per document, how often `mask` can have an n-gram of it that is no boilerplate.
-
-    A text can have many revisions, whereas conversations share templates, prompts and class labels.
-    """
-    text_limit = max(_MAX_REVISION_COUNT, int(mask.sum()) // 4)
-    return np.where(spool.is_text, np.int32(text_limit), np.int32(conversation_limit))
+def _compute_copy_limit(mask: Mask) -> int:
+    """Return in how many documents of `mask` public text can be without counting as boilerplate."""
+    return max(_MAX_COPY_COUNT, int(mask.sum()) // 100)
 
 
 def _select_lowest(
@@ -172,7 +166,9 @@ class SegmentBuilder:
             distinct, long_fingerprints = self._find_distinct_documents(spool)
             kept = eligible = usable = self._select_documents(spool, distinct)
             finder = OverlapFinder(spool, self._tokenizer)
-            keys = finder.share_keys_by_answer(usable & ~spool.is_text, spool.fingerprints)
+            keys = finder.share_keys_by_answer(
+                usable & ~spool.is_text, spool.fingerprints, _MAX_COPY_COUNT
+            )
             if self._records:
                 self._report_line("Comparing the new documents with the pool's data")
                 kept, eligible, keys = self._compare_with_pool(spool, usable, keys)
@@ -312,7 +308,7 @@ class SegmentBuilder:
         """
         finder = OverlapFinder(spool, self._tokenizer)
         exposing = self._find_repeating_documents(finder, kept, self._read_held_out)
-        limits = _compute_occurrence_limits(spool, kept, conversation_limit=1)
+        limits = np.where(spool.is_text, _compute_copy_limit(kept), 1).astype(np.int32)
         shares = finder.measure_public_shares(kept, self._read_public(), limits)
         is_public = shares >= _PUBLIC_SHARE
         for record in self._records:
@@ -332,7 +328,10 @@ class SegmentBuilder:
         keys = keys >> np.uint64(1)
         keys[~(shares < _NEW_SHARE)] |= np.uint64(2**63)
         eligible = kept & ~is_public
-        eligible &= ~finder.find_public_answers(kept & ~spool.is_text, self._read_public())
+        conversations = kept & ~spool.is_text
+        eligible &= ~finder.find_public_answers(
+            conversations, self._read_public(), _compute_copy_limit(conversations)
+        )
         for record in self._records:
             if record.segment.is_withdrawn:
                 eligible &= ~self._find_disclosed_documents(spool, finder, eligible, record)
@@ -417,11 +416,17 @@ class SegmentBuilder:
         self, spool: Spool, kept: Mask, held_out: Mask, min_size: int
     ) -> Mask:
         """Remove from `held_out` what the training text repeats, down to `min_size` tokens."""
-        max_count = _compute_occurrence_limits(spool, held_out, max(1, int(held_out.sum()) // 100))
+        # More frequent n-grams are boilerplate. A text can have many revisions, whereas
+        # conversations share templates, system prompts and class labels.
+        held_out_count = int(held_out.sum())
+        max_count = np.full(len(kept), max(1, held_out_count // 100), np.int32)
+        max_count[spool.is_text] = max(_MAX_COPY_COUNT, held_out_count // 4)
         finder = OverlapFinder(spool, self._tokenizer)
         read_training = partial(spool.read_blocks, kept & ~held_out)
         shares = np.nan_to_num(finder.measure_public_shares(held_out, read_training(), max_count))
-        shares[finder.find_public_answers(kept & ~spool.is_text, read_training())] = 1
+        shares[
+            finder.find_public_answers(kept & ~spool.is_text, read_training(), _MAX_COPY_COUNT)
+        ] = 1
         is_repeated = shares >= _NEAR_DUPLICATE_SHARE
         size = max(min_size, int(spool.sizes[held_out & ~is_repeated].sum()))
         selected = _select_lowest(spool, held_out, shares, size)

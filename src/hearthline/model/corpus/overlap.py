@@ -31,7 +31,6 @@ _THREAD_COUNT = 4
 _NGRAMS_PER_SHARE = 64  # on average per document; these estimate a share well enough
 _MAX_SHARE_STRIDE = 4  # unless the index would be too large, since some documents are short
 _EXPOSING_SHARE = 1 / 3
-_MAX_ANSWER_COPY_COUNT = 8  # an answer in more conversations, and in over 1%, is a class label
 _MULTIPLIER = 0x9E3779B97F4A7C15
 
 
@@ -147,42 +146,39 @@ class OverlapFinder:
             shares /= np.bincount(documents[is_distinctive], minlength=len(mask))
         return shares
 
-    def find_public_answers(self, mask: Mask, public: Iterator[Block]) -> Mask:
+    def find_public_answers(self, mask: Mask, public: Iterator[Block], max_count: int) -> Mask:
         """Return which conversations in `mask` have an answer of `public` that is no class label.
 
         Answers are compared whole: a new one in a fixed format can consist of public n-grams.
+        One that `mask` has over `max_count` times is a class label.
         """
-        index, documents, counts, is_label = self._index_answers(mask)
+        index, documents, counts = self._index_answers(mask)
         has_public_answer = np.zeros_like(mask)
         if len(documents):
             is_public = _mark_found(index, public, lambda block: self._hash_answers(block)[0])
-            has_public_answer[documents[(is_public & ~is_label).repeat(counts)]] = True
+            has_public_answer[documents[(is_public & (counts <= max_count)).repeat(counts)]] = True
         return has_public_answer
 
-    def share_keys_by_answer(self, mask: Mask, keys: Hashes) -> Hashes:
+    def share_keys_by_answer(self, mask: Mask, keys: Hashes, max_count: int) -> Hashes:
         """Return `keys`, with one key for the conversations in `mask` that share an answer.
 
-        Class labels are ignored. Of several shared answers of a conversation, one counts.
+        Answers with over `max_count` copies are ignored. Of several shared answers, one counts.
         """
-        _, documents, counts, is_label = self._index_answers(mask)
-        is_shared = ((counts > 1) & ~is_label).repeat(counts)
+        _, documents, counts = self._index_answers(mask)
+        is_shared = ((counts > 1) & (counts <= max_count)).repeat(counts)
         sums = np.add.reduceat(keys[documents], counts.cumsum() - counts)
         keys = keys.copy()
         keys[documents[is_shared]] = sums.repeat(counts)[is_shared]
         return keys
 
-    def _index_answers(
-        self, mask: Mask
-    ) -> tuple[_Index, NDArray[np.int32], NDArray[np.int64], Mask]:
-        """Return the index, its documents, and per answer its count and whether it is a label."""
+    def _index_answers(self, mask: Mask) -> tuple[_Index, NDArray[np.int32], NDArray[np.int64]]:
+        """Return the index, the documents in its order, and the count of each answer."""
         hash_parts, owner_parts = [np.empty(0, np.uint64)], [np.empty(0, np.int32)]
         for hashes, owners in map(self._hash_answers, self._spool.read_blocks(mask)):
             hash_parts.append(hashes)
             owner_parts.append(owners.astype(np.int32))
         index, documents, starts = _sort_hashes(hash_parts, owner_parts)
-        counts = np.diff(starts, append=len(documents))
-        is_label = counts > max(_MAX_ANSWER_COPY_COUNT, int(mask.sum()) // 100)
-        return index, documents, counts, is_label
+        return index, documents, np.diff(starts, append=len(documents))
 
     def _hash_answers(self, block: Block) -> tuple[Hashes, NDArray[np.int64]]:
         """Return the hash and the document of each run of scored tokens that has an n-gram."""
