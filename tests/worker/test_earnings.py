@@ -68,6 +68,16 @@ async def test_transfers_of_missed_rounds_are_logged(coordinator, caplog):
     assert "round 6: vested 20" in caplog.text
 
 
+async def test_round_without_a_statement_is_read_from_the_account(coordinator):
+    coordinator.get_account.return_value = replace(ACCOUNT, last_round=5, vested=30)
+    tracker = EarningsTracker(coordinator, ACCOUNT, STATUS)
+    for number, expected in [(4, 10), (5, 30), (5, 30)]:
+        status = SimpleNamespace(lost_rounds=(), final_round_number=number)
+        await tracker.follow_final_rounds(status)
+        assert tracker.account.vested == expected
+    coordinator.get_account.assert_called_once()
+
+
 async def test_restore_corrects_the_balance_and_reports_the_revoked_address(coordinator, caplog):
     coordinator.get_account.return_value = replace(ACCOUNT, balance=0, payout_address=None)
     tracker = EarningsTracker(coordinator, ACCOUNT, STATUS)

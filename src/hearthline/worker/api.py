@@ -262,7 +262,7 @@ class Worker:
         status = self._home.latest_status or await self._home.get_status()
         logged_cause = None
         while True:
-            await self._earnings.follow_status(status)
+            await self._earnings.follow_final_rounds(status)
             if status.phase is Phase.COMMIT and status.round_number > self._last_round_number:
                 assert self._home.opening is not None
                 return self._home.opening

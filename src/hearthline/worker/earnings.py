@@ -80,6 +80,12 @@ class EarningsTracker:
         else:
             warn_about_missing_address(self.account)
 
+    async def follow_final_rounds(self, status: Status) -> None:
+        """Account for the final rounds of `status` that had no statement."""
+        await self.follow_status(status)
+        if status.final_round_number > self.account.last_round:
+            await self._fetch_account()
+
     async def follow_statement(self, round_number: int, statement: WorkerStatement) -> None:
         """Account for the final round `round_number`, and for any rounds missed before it."""
         await self.follow_status(statement.status)
