@@ -1,6 +1,7 @@
 """What the scheduler moves off the critical path, and how it recovers lost results."""
 
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
@@ -21,6 +22,7 @@ from hearthline.protocol.entries import ModelEntry
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.records import Phase
 from hearthline.scheduler import Scheduler
+from hearthline.validator.sums import list_sum_nodes
 from tests.support.committees import (
     finish_round,
     list_entries,
@@ -161,6 +163,23 @@ def test_only_the_sums_of_a_failed_storage_node_are_recomputed(forgets):
         item.message.body.task_id: item.blob.holders for item in list_entries(pool, SumEntry)[::-1]
     }
     assert {holders[item.task_id] for item in list_entries(pool, ReissueTask)} == {("storage-0",)}
+
+
+def test_each_join_node_in_turn_gets_all_sums_of_a_stalled_round():
+    def list_targets():
+        sums = [item.task for item in pool.machine.committees.merge.outputs]
+        return {tuple(list_sum_nodes(storage, None, 1, task)) for task in sums}
+
+    pool, storage = create_pool(20), SimpleNamespace(rank_join_nodes=lambda *_: ["a", "b", "c"])
+    pool.is_entry_lost = lambda entry: isinstance(entry, MeanEntry)
+    pool.start_round(WORKERS[:30])
+    run_until(pool, lambda: pool.machine.committees.merge.inputs.total_weight)
+    assert len(pool.machine.committees.merge.outputs) > 1
+    assert list_targets() == {("a", "b", "c")}
+    for name in "abc":
+        targets = list_targets()
+        run_until(pool, lambda previous=targets: list_targets() != previous)
+        assert list_targets() == {(name,)}
 
 
 @pytest.mark.parametrize("name", ["gradient", "mean"])
