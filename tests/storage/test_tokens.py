@@ -2,9 +2,11 @@
 
 import shutil
 
+import msgspec
 import pytest
 from msgspec.structs import replace
 
+from hearthline.client.wire import CommitRequest
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import derive_storage_token
 from hearthline.protocol.entries import SetStorageNodes
@@ -52,5 +54,9 @@ async def test_rotation_revokes_the_token_and_the_peer_token_without_failing_a_w
     with pytest.raises(RefusedError, match="unavailable"):
         await cluster.put_message(NODE, "/v1/reveals", first.reveal, first.data)
     await cluster.upload_reveals([first])
+    commit = CommitRequest(first.commit.body, first.commit.key, first.commit.signature, b"")
+    data = msgspec.json.encode(commit)
+    request = cluster.client.send_request(NODE, "POST", "/v1/commits", dict, data=data)
+    assert await get_refusal_code(request) == "unavailable"
     await restart_with_token(cluster, tmp_path / "machine", 1)
     await cluster.upload_reveals([second], cluster.create_client(NODE))

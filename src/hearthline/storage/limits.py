@@ -39,11 +39,23 @@ class ConcurrencyLimit:
                 del self._counts[key]
 
 
+@contextlib.contextmanager
+def convert_token_refusal() -> Iterator[None]:
+    """Send the client to another node if the coordinators refuse the token of this one."""
+    try:
+        yield
+    except RefusedError as error:
+        if error.code is not ErrorCode.UNAUTHORIZED:
+            raise
+        raise RefusedError(ErrorCode.UNAVAILABLE, "the node's token is revoked") from error
+
+
 async def wait_for_coordinator(request: Awaitable[ResultT]) -> ResultT:
-    """Return the result of `request`, or refuse after `REQUEST_TIMEOUT_S`."""
+    """Return the result of `request`, or refuse after `REQUEST_TIMEOUT_S` or a revocation."""
     try:
         async with asyncio.timeout(REQUEST_TIMEOUT_S):
-            return await request
+            with convert_token_refusal():
+                return await request
     except TimeoutError:
         message = f"no coordinator answered the storage node within {REQUEST_TIMEOUT_S:g} s"
         raise RefusedError(ErrorCode.UNAVAILABLE, message) from None

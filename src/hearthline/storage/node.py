@@ -4,7 +4,7 @@ import asyncio
 import contextlib
 import logging
 import secrets
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
 
@@ -44,7 +44,7 @@ from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.home import HomeService
 from hearthline.storage.ingress import Ingress
 from hearthline.storage.joins import MeanJoiner
-from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
+from hearthline.storage.limits import ConcurrencyLimit, convert_token_refusal, wait_for_coordinator
 from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
 from hearthline.storage.probes import ProbeReceiver
@@ -251,7 +251,7 @@ class StorageServer:
     async def _put_reveal(self, request: web.Request) -> web.Response:
         message = _read_header_message(request, Signed[Reveal])
         query = service.read_parameters(request, _RevealQuery)
-        with _convert_token_refusal():
+        with convert_token_refusal():
             receipt = await self._reveals.receive_reveal(
                 request, message, query.offset, query.may_redirect, query.max_backlog_ms
             )
@@ -264,7 +264,7 @@ class StorageServer:
 
     async def _put_sum(self, request: web.Request) -> web.Response:
         message = _read_header_message(request, Signed[SumClaim])
-        with _convert_token_refusal():
+        with convert_token_refusal():
             return service.encode_response(await self._sums.receive_sum(request, message))
 
     async def _get_mean(self, request: web.Request) -> web.StreamResponse:
@@ -397,17 +397,6 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         ):
             _logger.info("%s serves %d blobs on %s", name, store.blob_count, addresses.listen)
             await server.run_loops()
-
-
-@contextlib.contextmanager
-def _convert_token_refusal() -> Iterator[None]:
-    """Send the client to another node if the coordinators refuse the token of this one."""
-    try:
-        yield
-    except RefusedError as error:
-        if error.code is not ErrorCode.UNAUTHORIZED:
-            raise
-        raise RefusedError(ErrorCode.UNAVAILABLE, "the node's token is revoked") from error
 
 
 def _read_header_message(request: web.Request, message_type: type[MessageT]) -> MessageT:
