@@ -188,7 +188,19 @@ async def test_late_retry_does_not_replace_a_timely_reveal_that_is_unread(tmp_pa
         assert status.extension_ms == 0
 
 
-async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(tmp_path):
+@pytest.mark.parametrize(
+    "is_duplicate_late",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the late bytes are read first"
+            ),
+        ),
+    ],
+)
+async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(tmp_path, is_duplicate_late):
     async with run_cluster(tmp_path, storage_count=1, value_count=10_000) as cluster:
         reader, writer = await cluster.connect_to_node(NODE)
         (submission,) = await cluster.open_reveal_window(
@@ -200,6 +212,9 @@ async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(tmp_pat
         cluster.processes.pause_node(NODE)
         prefix_writer.write(rest[:1000])
         writer.write(cluster.encode_upload_head(path, submission.reveal, len(rest)) + rest)
+        await cluster.wait_for_deadline(100)
+        if is_duplicate_late:
+            prefix_writer.write(rest[1000:2000])
         await cluster.wait_for_deadline(300)
         cluster.processes.resume_node(NODE)
         response = await read_raw_response(reader)
