@@ -200,7 +200,9 @@ async def test_late_retry_does_not_replace_a_timely_reveal_that_is_unread(tmp_pa
         ),
     ],
 )
-async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(tmp_path, is_duplicate_late):
+async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(
+    tmp_path, is_duplicate_late
+):
     async with run_cluster(tmp_path, storage_count=1, value_count=10_000) as cluster:
         reader, writer = await cluster.connect_to_node(NODE)
         (submission,) = await cluster.open_reveal_window(
