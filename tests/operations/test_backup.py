@@ -115,14 +115,19 @@ def test_restore_of_an_old_backup_does_not_use_up_the_held_out_data(tmp_path):
         nodes.kill_node("coordinator-0")
         result = invoke_json("pool", "restore", tmp_path / "new", backup_path, "--keep-held-out")
         assert 0 < result["next_round_number"] - last_round <= 3
-        assert result["future_skip_count"] == 0
+        # Lost rounds can have used added data at once, but only they count, not the backup's age.
+        round_batch_count = pool.config.parameters.scoring.gradient_batch_count + 1
+        lost_count = result["next_round_number"] - manifest.final_round_number - 1
+        assert result["future_skip_count"] == lost_count * round_batch_count
 
     write_manifest(backup_path, manifest)
     command = ("pool", "restore", tmp_path / "without-storage", backup_path, "--keep-held-out")
     with pytest.raises(HearthlineError, match=r"held-out data for 0 of .* --last-opened-round"):
         invoke_json(*command)
     result = invoke_json(*command, f"--last-opened-round={last_round}")
-    assert (result["next_round_number"], result["future_skip_count"]) == (last_round + 1, 0)
+    assert result["next_round_number"] == last_round + 1
+    lost_count = last_round - manifest.final_round_number
+    assert result["future_skip_count"] == lost_count * round_batch_count
 
 
 def test_restore_refuses_to_lose_data_or_repeat_a_round(tmp_path):

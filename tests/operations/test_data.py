@@ -7,6 +7,7 @@ import time
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from hearthline.client.assets import AssetCache
 from hearthline.model.standard_library import list_pool_files
@@ -16,6 +17,8 @@ from hearthline.pool.held_out import read_held_out_tokens
 from hearthline.pool.segments import read_segment_records
 from hearthline.pool.training_set import map_training_tokens
 from hearthline.protocol.errors import HearthlineError, RefusedError
+from tests.operations.test_final_rounds import list_problems
+from tests.operations.test_restore_sequences import list_batches
 from tests.support.corpus import find_markers, generate_texts, write_json_lines
 from tests.support.operations import (
     call_pool,
@@ -54,7 +57,7 @@ def test_interrupted_addition_is_completed_and_replaces_withdrawn_data(nodes):
     for name in pool.list_node_names("reference"):
         nodes.start_worker(name, cache_directory=cache_directory)
     body = run_training_round(pool).body
-    assert {index for index, _ in (*body.score_batches, body.step_batch)} == {1}
+    assert {index for index, _ in (*body.score_batches, body.step_batch)} <= {1, 2}
     assert not any((cache_directory / item.training.digest).exists() for item in body.opening.data)
     assert invoke_json("verify", nodes.urls[0], "--first-round=1")[-1]["is_model_checked"]
 
@@ -142,6 +145,38 @@ def test_batches_of_earlier_rounds_are_not_held_out_again(nodes, tmp_path):
     for _ in range(2):
         invoke_json("pool", "withdraw-data", pool.path, 1)
     assert not disclosed & set().union(*add_batches())
+
+
+def test_batches_of_concurrent_segments_are_verified_and_counted(nodes):
+    pool, command = nodes.pool, ("pool", "add-data", nodes.pool.path)
+    for paths in (FILES[15:60], FILES[60:100]):
+        invoke_json(*command, *paths)
+    nodes.start_validator("validator-0")
+    for name in pool.list_node_names("reference"):
+        nodes.start_worker(name)
+
+    async def list_segment_indexes(connection):
+        headers = await connection.coordinator.get_headers()
+        records = [await connection.coordinator.get_record(item.round_number) for item in headers]
+        return [index for record in records for index, _ in list_batches(record)]
+
+    for _ in range(3):
+        run_training_round(pool)
+    indexes = call_pool(pool, list_segment_indexes)
+    used_count = indexes.count(1)
+    assert used_count and 2 in indexes
+    results = invoke_json("verify", nodes.urls[0], "--first-round=1")
+    assert not any(result["problems"] for result in results)
+
+    invoke_json("pool", "withdraw-data", pool.path, 1)
+    record = read_segment_records(pool.path, ())[1]
+    assert record.final_batch_count == used_count
+    assert record.private_batch_count == record.segment.held_out_batch_count - used_count
+
+    run_round(pool)  # so the round before `last` has no batch of segment 1
+    last = run_training_round(pool)
+    forged = replace(last, body=replace(last.body, step_batch=(1, used_count - 1)))
+    assert "not fresh" in list_problems(pool, forged)[-1]
 
 
 def test_open_round_keeps_its_batches_of_a_withdrawn_segment(nodes, tmp_path):

@@ -330,7 +330,8 @@ def restore_pool(
     if reuse_held_out is False:
         text += "\nAll held-out batches count as used; add data that the pool has never had."
     if result.future_skip_count:
-        text += f"\nThe next {result.future_skip_count:,} held-out batches that you add are skipped"
+        text += f"\nUp to {result.future_skip_count:,} held-out batches of each data segment "
+        text += "that you add are skipped"
         text += "." if result.has_change_records else "; --no-later-data avoids that."
     if reuse_held_out and not result.has_change_records:
         text += (

@@ -213,6 +213,10 @@ class CoordinatorClient(StatusClient):
         """Return the data segments with which the next round will open."""
         return await self.send_request("/v1/segments", list[DataSegment])
 
+    async def count_unused_batches(self) -> list[int]:
+        """Return for each data segment the number of batches that further rounds can use."""
+        return await self.send_request("/v1/segments/unused-batches", list[int])
+
     async def submit_reservation(self, message: Signed[Reservation]) -> Signed[Slot]:
         """Ask once for a slot. `reservations.reserve_slot` also handles the ticket and the draw."""
         return await self.send_request("/v1/reservations", Signed[Slot], message)

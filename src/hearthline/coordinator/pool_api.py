@@ -171,6 +171,13 @@ async def get_segments(coordinator: Coordinator) -> tuple[DataSegment, ...]:
     return coordinator.replica.machine.pool.data
 
 
+@ENDPOINTS.add_endpoint("GET", "/v1/segments/unused-batches", list[int])
+async def count_unused_batches(coordinator: Coordinator) -> list[int]:
+    """Get for each data segment the number of held-out batches that further rounds can use."""
+    await coordinator.reader.wait_for_barrier()
+    return coordinator.replica.machine.pool.count_unused_batches()
+
+
 @ENDPOINTS.add_endpoint("GET", "/v1/parameters", Parameters)
 async def get_parameters(coordinator: Coordinator) -> Parameters:
     """Get the parameters with which the next round will open."""

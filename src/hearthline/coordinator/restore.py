@@ -1,5 +1,6 @@
 """Copies a coordinator's database for a backup, and turns that into the start of an empty log."""
 
+import copy
 import sqlite3
 from collections import Counter
 from collections.abc import Collection, Sequence
@@ -24,11 +25,14 @@ from hearthline.coordinator.snapshots import fetch_ledger_changes, fetch_snapsho
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.settlement_files import check_settlement_files, read_settlement_files
 from hearthline.pool.usage_limits import RestorePoint
-from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.batch_usage import BatchUsage, LostBatches
+from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds, WithdrawData
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment, StorageNode
 from hearthline.protocol.pool_state import PoolState
+from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.version import get_rules
 
 _STORAGE_VERSIONS_PER_ROUND = 2**20  # more changes of the storage nodes than a round can have
 # A key may have replaced its address after the backup, for example because it was compromised.
@@ -46,7 +50,7 @@ class LaterChanges(NamedTuple):
     is_complete: bool = False  # otherwise, further segments may have existed
     are_batches_lost: bool = False  # lost rounds may have used any batch of `segments`
     is_round_estimated: bool = False  # only the backup's age bounds the lost rounds
-    restore_point: RestorePoint | None = None  # of the latest restore
+    restore_points: Sequence[RestorePoint] = ()  # the latest in the directory and of the backup
 
 
 _UNKNOWN_CHANGES = LaterChanges()
@@ -96,25 +100,21 @@ def rebase_database(
         was_paused, round_count = state.is_paused, state.remaining_round_count
         settled_numbers = (item.last_round + 1 for item in settlements)
         skip = SkipRounds(max(next_round_number, state.next_round_number, *settled_numbers))
-        used_batch_count, point = state.used_batch_count, changes.restore_point
-        if point and point.storage_version <= state.storage_version:
-            point = None  # the backup was taken after that restore
-        lost_round_count = skip.next_round_number - state.next_round_number
+        # A backup that was taken after a restore includes its effects.
+        points = [
+            point
+            for point in changes.restore_points
+            if point.storage_version > state.storage_version
+        ]
         added = {segment.held_out_root: segment for segment in changes.segments}
         for index, segment in enumerate(state.data):
             if added.pop(segment.held_out_root, segment).is_withdrawn:
                 state.process_operator_entry(WithdrawData(index))
-        segments = _list_future_segments(state, changes.segments)
-        batch_count = sum(segment.held_out_batch_count for segment in segments)
-        if changes.are_batches_lost:
-            state.used_batch_count = max(used_batch_count, batch_count)
+        changes = changes._replace(restore_points=points)
+        usage = _compute_batch_usage(state, opening, skip.next_round_number, changes)
+        used_batch_count = state.used_batch_count
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
-        extra_count = changes.gradient_batch_count - state.parameters.scoring.gradient_batch_count
-        state.skip_batches(lost_round_count * max(0, extra_count))
-        if point:
-            later_round_count = skip.next_round_number - point.next_round_number
-            round_batch_count = state.batches_per_round + max(0, extra_count)
-            _skip_restored_batches(state, segments, point, later_round_count * round_batch_count)
+        state.used_batch_count, state.batch_usage = used_batch_count, usage
         if changes.is_round_estimated and 2 * state.remaining_round_count < round_count:
             last_round = skip.next_round_number - 1
             raise HearthlineError(
@@ -124,9 +124,7 @@ def rebase_database(
                 "--last-opened-round with the last round number in the logs of the lost pool's "
                 f"nodes plus 1, or with {last_round} if there are none"
             )
-        if changes.is_complete:  # no lost round has used data that is built from now on
-            state.used_batch_count = min(state.used_batch_count, max(batch_count, used_batch_count))
-        _replace_storage_nodes(state, pool.config.storage_nodes, point, keep_addresses)
+        _replace_storage_nodes(state, pool.config.storage_nodes, points, keep_addresses)
         state.is_paused = was_paused or not keep_addresses
         if not keep_addresses:  # a retired key can still have been slashed in the open round
             keys = {key for key, stake in state.stakes.items() if stake.release_round is None}
@@ -156,16 +154,16 @@ def rebase_database(
         return state
 
 
-def build_restore_point(
-    state: PoolState, built_segments: Sequence[DataSegment], unix_time_ms: int
-) -> RestorePoint:
+def build_restore_point(state: PoolState, unix_time_ms: int) -> RestorePoint:
     """Return the restore point of `state`, which `rebase_database` has returned."""
-    counts, remaining_count = {}, state.used_batch_count
-    for segment in _list_future_segments(state, built_segments):
-        counts[segment.held_out_root] = min(remaining_count, segment.held_out_batch_count)
-        remaining_count -= counts[segment.held_out_root]
     return RestorePoint(
-        unix_time_ms, state.next_round_number, state.storage_version, counts, remaining_count
+        unix_time_ms,
+        state.next_round_number,
+        state.storage_version,
+        state.batch_usage.used_counts,
+        extra_batch_count=0,
+        logged_roots=tuple(segment.held_out_root for segment in state.data),
+        lost_batches=tuple(state.batch_usage.lost_batches),
     )
 
 
@@ -178,29 +176,76 @@ def _list_future_segments(
     return [*state.data, *(segment for segment in unlogged if not segment.is_withdrawn)]
 
 
-def _skip_restored_batches(
-    state: PoolState, segments: Sequence[DataSegment], point: RestorePoint, batch_count: int
+def _compute_batch_usage(
+    state: PoolState, opening: RoundOpening | None, next_round_number: int, changes: LaterChanges
+) -> BatchUsage:
+    """Return a usage that includes all batches of the rounds before `next_round_number`."""
+    segments = _list_future_segments(state, changes.segments)
+    round_batch_count = max(state.batches_per_round, changes.gradient_batch_count + 1)
+    batch_count = (next_round_number - state.next_round_number) * round_batch_count
+    if opening:
+        batch_count += opening.parameters.scoring.gradient_batch_count + 1
+    usage = copy.deepcopy(state.convert_used_batch_count())
+    if changes.are_batches_lost:
+        usage.raise_used_counts(
+            {item.held_out_root: item.held_out_batch_count for item in segments}
+        )
+    roots = [segment.held_out_root for segment in (opening or state).data]
+    is_mixed = get_rules((opening or state).protocol_version).mixes_segments
+    _skip_lost_batches(usage, segments, roots, batch_count, is_mixed)
+    for point in changes.restore_points:
+        later = BatchUsage(dict(point.used_batch_counts), list(point.lost_batches))
+        if point.extra_batch_count:
+            later.lost_batches.append(LostBatches(point.extra_batch_count, {}))
+        batch_count = (next_round_number - point.next_round_number) * round_batch_count
+        _skip_lost_batches(later, segments, point.logged_roots, batch_count, is_mixed=True)
+        usage.raise_used_counts(later.used_counts)
+        usage.lost_batches += later.lost_batches
+    if changes.is_complete:  # no lost round has used data that is built from now on
+        del usage.lost_batches[len(state.batch_usage.lost_batches) :]
+    return usage
+
+
+def _skip_lost_batches(
+    usage: BatchUsage,
+    segments: Sequence[DataSegment],
+    logged_roots: Collection[Digest],
+    batch_count: int,
+    is_mixed: bool,
 ) -> None:
-    """Skip at least to `batch_count` batches beyond `point`."""
-    minimum_count, state.used_batch_count, offset = state.used_batch_count, 0, 0
+    """Skip the most of each segment that `batch_count` batches after `usage` can include.
+
+    All of their rounds had the segments of `logged_roots`. Unless `is_mixed`, a segment may have
+    been used up before any later one.
+    """
     for index, segment in enumerate(segments):
-        # A pool that lacked a logged segment reached the unlogged ones without using it up.
-        is_bypassed = index < len(state.data) < len(segments)
-        default_count = segment.held_out_batch_count if is_bypassed else 0
-        if used_count := point.used_batch_counts.get(segment.held_out_root, default_count):
-            state.used_batch_count = offset + used_count
-        offset += segment.held_out_batch_count
-    state.skip_batches(point.extra_batch_count + batch_count)
-    state.used_batch_count = max(state.used_batch_count, minimum_count)
+        if segment.held_out_root not in logged_roots:
+            # A copy, because only the log tells in which order unlogged segments are added.
+            added = BatchUsage({}, list(usage.lost_batches))
+            added.add_segment(segment, segments[:index])
+            usage.raise_used_counts(added.used_counts)
+    logged = (segment for segment in segments if segment.held_out_root in logged_roots)
+    counts = {segment.held_out_root: usage.count_unused_batches(segment) for segment in logged}
+    lost = LostBatches(batch_count, counts)
+    skip_counts = dict.fromkeys(usage.used_counts, batch_count)  # for segments without a record
+    for index, segment in enumerate(segments):
+        others = segments if is_mixed else segments[:index]
+        skip_counts[segment.held_out_root] = lost.compute_max_count(segment, others)
+    usage.raise_used_counts({root: usage.used_counts[root] + n for root, n in skip_counts.items()})
+    if batch_count > 0:
+        usage.lost_batches.append(lost)
 
 
 def _replace_storage_nodes(
-    state: PoolState, nodes: Sequence[StorageNode], point: RestorePoint | None, keep_tokens: bool
+    state: PoolState,
+    nodes: Sequence[StorageNode],
+    points: Sequence[RestorePoint],
+    keep_tokens: bool,
 ) -> None:
     """Set `nodes` under a `storage_version`, and thus a peer token, that no lost round had."""
     version = _STORAGE_VERSIONS_PER_ROUND + max(
         state.next_round_number * _STORAGE_VERSIONS_PER_ROUND,
-        point.storage_version if point else 0,
+        *(point.storage_version for point in points),
         state.storage_version,
         *(node.token_version for node in (*nodes, *state.storage_nodes)),
     )

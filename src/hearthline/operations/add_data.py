@@ -165,7 +165,7 @@ async def withdraw_data(
             )
         if not segment.is_withdrawn:
             logged_index = logged.index(segment)
-            start = await _fetch_withdrawal_start(connection, logged[logged_index + 1 :])
+            start = await _fetch_withdrawal_start(connection, logged_index)
             mark_segment_withdrawn(pool.path, segment, start=start)
             await connection.append_entry(WithdrawData(logged_index))
         record = find_segment_record(pool.path, segment)
@@ -177,21 +177,11 @@ async def withdraw_data(
     return await fetch_forecast(connection)
 
 
-async def _fetch_withdrawal_start(
-    connection: PoolClients, later_segments: Sequence[DataSegment]
-) -> WithdrawalStart:
-    """Return the bounds for the segment before `later_segments`, which is not withdrawn yet."""
-    coordinator = connection.coordinator
-    parameters, status = await coordinator.get_parameters(), await coordinator.get_status()
-    configs = parameters.scoring, (await coordinator.get_parameters()).scoring
-    fewest, most = sorted(config.gradient_batch_count + 1 for config in configs)
-    # Rounds use the batches in order, so later segments have the last unused ones.
-    later_count = sum(item.held_out_batch_count for item in later_segments if not item.is_withdrawn)
-    return WithdrawalStart(
-        status.round_number + (status.phase is Phase.FINAL),
-        status.remaining_round_count * fewest - later_count,
-        (status.remaining_round_count + 1) * most - later_count,
-    )
+async def _fetch_withdrawal_start(connection: PoolClients, logged_index: int) -> WithdrawalStart:
+    """Return the bounds for segment `logged_index`, which is not withdrawn yet."""
+    status = await connection.coordinator.get_status()
+    count = (await connection.coordinator.count_unused_batches())[logged_index]
+    return WithdrawalStart(status.round_number + (status.phase is Phase.FINAL), count, count)
 
 
 async def _count_withdrawn_batches(

@@ -24,7 +24,7 @@ from hearthline.pool import files
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.segments import read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
-from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
+from hearthline.pool.usage_limits import RestorePoint, build_usage_limit, record_usage_limit
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -59,6 +59,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     has_latest_model: bool = True  # and its velocity
     unauditable_rounds: list[int] = []  # with pending pay, but without their starting model
     storage_instance_ids: list[str] = []  # of the storage processes that were running
+    restore_point: RestorePoint | None = None  # of the latest restore of this backup
 
 
 async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path) -> Manifest:

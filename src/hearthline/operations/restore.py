@@ -67,7 +67,7 @@ class RestoreResult(msgspec.Struct, frozen=True):
     final_round_number: int
     next_round_number: int
     has_change_records: bool  # False if changes after the backup are unknown
-    future_skip_count: int  # held-out batches of data that is not published yet
+    future_skip_count: int  # the most held-out batches of each segment that is not published yet
     unconfirmed_keys: list[PublicKey]  # whose stakes need `ConfirmStakes`
 
 
@@ -104,6 +104,7 @@ async def restore_backup(
     is_own_backup = manifest.files[DATABASE_FILE_NAME] in {limit.backup_digest for limit in limits}
     has_records = assume_no_changes or is_own_backup or final_round in round_numbers
     point = next((limit.restore_point for limit in reversed(limits) if limit.restore_point), None)
+    points = [item for item in (point, manifest.restore_point) if item]
     if point and point.next_round_number > manifest.opened_round_number:
         manifest = _advance_manifest(manifest, point)
     limits.append(build_usage_limit(final_round, config.parameters))
@@ -146,15 +147,17 @@ async def restore_backup(
         is_complete=assume_no_changes or (has_records and not are_batches_lost),
         are_batches_lost=are_batches_lost,
         is_round_estimated=is_estimated,
-        restore_point=point,
+        restore_points=points[:1] if point == manifest.restore_point else points,
     )
     keys = [get_public_key(load_key(path)) for path in backup_path.glob(f"{NODES_DIRECTORY}/*/key")]
     with _copy_restore_inputs(backup_path, pool_path) as inputs:
         path = inputs.path / DATABASE_FILE_NAME
         state = rebase_database(inputs, path, last_opened_round + 1, keep_addresses, changes, keys)
         # Later restores, of any backup here or of this one anywhere, must skip the new rounds too.
-        point = build_restore_point(state, changes.segments, now_ms)
-        write_manifest(backup_path, _advance_manifest(manifest, point))
+        point = build_restore_point(state, now_ms)
+        write_manifest(
+            backup_path, replace(_advance_manifest(manifest, point), restore_point=point)
+        )
         limit = build_usage_limit(state.next_round_number, state.parameters)
         record_usage_limit(pool_path, replace(limit, restore_point=point))
         versions = {node.name: node.token_version for node in state.storage_nodes}
@@ -164,10 +167,12 @@ async def restore_backup(
         for node in config.coordinators:
             copy_file(path, pool_path / NODES_DIRECTORY / node.name / DATABASE_FILE_NAME)
         copy_file(backup_path / GENESIS_COPY, pool_path / GENESIS_FILE)
-    skip_count = state.used_batch_count - sum(item.held_out_batch_count for item in state.data)
+    usage, roots = state.batch_usage, {segment.held_out_root for segment in state.data}
+    skip_counts = [count for root, count in usage.used_counts.items() if root not in roots]
+    skip_count = max([sum(lost.batch_count for lost in usage.lost_batches), *skip_counts])
     unconfirmed_keys = sorted(key for key, stake in state.stakes.items() if stake.unconfirmed)
     return RestoreResult(
-        final_round, state.next_round_number, has_records, max(0, skip_count), unconfirmed_keys
+        final_round, state.next_round_number, has_records, skip_count, unconfirmed_keys
     )
 
 

@@ -28,7 +28,6 @@ from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.records import BatchId, PoolInfo, RoundBody, RoundRecord
 
 MAX_PROBLEM_COUNT = 20  # per round
-_NO_BATCH = (-1, -1)
 
 
 class VerificationResult(msgspec.Struct, frozen=True):
@@ -63,7 +62,8 @@ class RoundVerifier:
         self._coordinator = coordinator
         self._previous: StoredRecord | None = None
         self._pending: PendingAmounts | None = None
-        self._last_batch = _NO_BATCH
+        self._last_indexes: dict[int, int] = {}  # by segment index: its last used batch
+        self._unread_round = 0  # the last round whose batches `_last_indexes` lacks
 
     async def verify_range(
         self, first_round: int, last_round: int, *, checks_model: bool = True
@@ -184,8 +184,18 @@ class RoundVerifier:
         if self._previous is None or self._previous.view.header.round_number != number:
             previous = self._previous = await self._fetch_record(number) if number else None
             self._pending = None if previous else PendingAmounts()
-            batches = _list_batches(previous.view.body) if previous else []
-            self._last_batch = max((batch_id for _, _, batch_id in batches), default=_NO_BATCH)
+            self._last_indexes, self._unread_round = {}, number
+
+    async def _fetch_last_index(self, segment_index: int) -> int:
+        """Return the index of the last used batch of a segment, or -1."""
+        while segment_index not in self._last_indexes and self._unread_round:
+            body = (await self._fetch_record(self._unread_round)).view.body
+            if segment_index >= len(body.opening.data):
+                break
+            for _, _, (index, batch_index) in reversed(_list_batches(body)):
+                self._last_indexes.setdefault(index, batch_index)
+            self._unread_round = await self._connection.find_previous_round(self._unread_round)
+        return self._last_indexes.get(segment_index, -1)
 
     async def _check_batches(self, body: RoundBody) -> None:
         """Raise unless each held-out batch is fresh and under its segment's Merkle root."""
@@ -194,12 +204,13 @@ class RoundVerifier:
             *(self._coordinator.get_batch(number, purpose, index) for purpose, index, _ in requests)
         )
         for (purpose, _, batch_id), batch in zip(requests, batches, strict=True):
-            if batch_id <= self._last_batch:  # batches are used in order
+            segment_index, batch_index = batch_id
+            if batch_index <= await self._fetch_last_index(segment_index):  # they are used in order
                 raise HearthlineError(f"the {purpose} batch {batch_id} is not fresh")
             if (batch.segment_index, batch.batch_index) != batch_id:
                 raise HearthlineError(f"the disclosed {purpose} batch is not batch {batch_id}")
             decode_held_out_batch(self._genesis.model, body.opening.data, batch)
-            self._last_batch = batch_id
+            self._last_indexes[segment_index] = batch_index
 
     async def _check_model(self, record: RoundRecord) -> None:
         """Raise unless the accepted updates give the bytes of the published model and velocity."""

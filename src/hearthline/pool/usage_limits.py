@@ -9,6 +9,7 @@ from pathlib import Path
 import msgspec
 
 from hearthline.pool.files import acquire_lock, write_atomically
+from hearthline.protocol.batch_usage import LostBatches
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
@@ -23,7 +24,9 @@ class RestorePoint(msgspec.Struct, frozen=True):
     next_round_number: int
     storage_version: int
     used_batch_counts: dict[Digest, int]  # by the `held_out_root` of each known segment
-    extra_batch_count: int  # skipped beyond those segments
+    extra_batch_count: int  # skipped beyond those segments, by a release before version 4
+    logged_roots: tuple[Digest, ...] = ()  # of the segments that every later round had
+    lost_batches: tuple[LostBatches, ...] = ()
 
 
 class UsageLimit(msgspec.Struct, frozen=True, omit_defaults=True):

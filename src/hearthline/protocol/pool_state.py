@@ -7,7 +7,8 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.protocol import entries
-from hearthline.protocol.crypto import Digest, PublicKey
+from hearthline.protocol.batch_usage import BatchUsage, LostBatches
+from hearthline.protocol.crypto import Digest, PublicKey, Seed
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import (
     BlobRef,
@@ -64,7 +65,8 @@ class PoolState(msgspec.Struct, kw_only=True):
     storage_version: int = 0
     storage_health: StorageHealth = msgspec.field(default_factory=StorageHealth)
     data: tuple[DataSegment, ...]
-    used_batch_count: int = 0  # the index of the next batch, counted through all segments
+    used_batch_count: int = 0  # before version 4: the next batch, counted through all segments
+    batch_usage: BatchUsage = msgspec.field(default_factory=BatchUsage)
     ticket_bits: int = 0  # the price that demand has set; `min_ticket_bits` applies if higher
     last_reveal_count: int = 0
     departed_key_count: int = 0  # with pending pay, and no update in the last trained round
@@ -81,11 +83,33 @@ class PoolState(msgspec.Struct, kw_only=True):
     @property
     def remaining_round_count(self) -> int:
         """The number of rounds that the unused held-out batches can serve."""
-        batch_count = sum(len(unused) for _, _, unused in self._list_unused_batches(self.data))
-        return batch_count // self.batches_per_round
+        return sum(self.count_unused_batches()) // self.batches_per_round
+
+    def count_unused_batches(self) -> list[int]:
+        """Return for each segment how many of its last held-out batches no round has used."""
+        counts = {index: len(unused) for index, _, unused in self._list_unused_batches(self.data)}
+        return [counts.get(index, 0) for index in range(len(self.data))]
+
+    def convert_used_batch_count(self) -> BatchUsage:
+        """Make `batch_usage` include the batches of `used_batch_count`, and return it."""
+        remaining_count = self.used_batch_count
+        for segment in self.data:
+            count = min(remaining_count, segment.held_out_batch_count)
+            self.batch_usage.raise_used_counts({segment.held_out_root: count})
+            remaining_count -= count
+        if remaining_count:
+            self.batch_usage.lost_batches.append(LostBatches(remaining_count, {}))
+            self.used_batch_count -= remaining_count
+        return self.batch_usage
+
+    def take_mixed_batches(
+        self, data: tuple[DataSegment, ...], count: int, seed: Seed
+    ) -> tuple[BatchId, ...]:
+        """Mark up to `count` held-out batches from all of `data` as used, and return them."""
+        return self.convert_used_batch_count().take_batches(data, count, seed)
 
     def take_batches(self, data: tuple[DataSegment, ...], count: int) -> tuple[BatchId, ...]:
-        """Mark up to `count` further held-out batches of `data` as used, and return them."""
+        """Mark up to `count` batches as used, segment by segment, and return them."""
         taken: list[BatchId] = []
         for segment_index, offset, unused in self._list_unused_batches(data):
             for batch_index in unused[: count - len(taken)]:
@@ -181,8 +205,7 @@ class PoolState(msgspec.Struct, kw_only=True):
             case entries.ConfirmStakes():
                 return self._confirm_stakes(entry.keys)
             case entries.AddData():
-                if all(entry.segment.held_out_root != known.held_out_root for known in self.data):
-                    self.data += (entry.segment,)
+                self._add_data(entry.segment)
             case entries.WithdrawData():
                 return self._withdraw_data(entry.segment_index)
             case entries.RecordSettlement():
@@ -219,6 +242,13 @@ class PoolState(msgspec.Struct, kw_only=True):
                 self.progress.plateau_round_count = 0
         self.is_paused = is_paused
         return None
+
+    def _add_data(self, segment: DataSegment) -> None:
+        if all(segment.held_out_root != known.held_out_root for known in self.data):
+            self.batch_usage.add_segment(segment, self.data)
+            self.data += (segment,)
+            if get_rules(self.protocol_version).mixes_segments:
+                self.progress.defer_plateau(self.parameters)
 
     def _withdraw_data(self, index: int) -> Refusal | None:
         if index >= len(self.data):
@@ -308,8 +338,10 @@ class PoolState(msgspec.Struct, kw_only=True):
         segments, offset = [], 0
         for index, segment in enumerate(data):
             if not segment.is_withdrawn:
-                unused = range(max(0, self.used_batch_count - offset), segment.held_out_batch_count)
-                segments.append((index, offset, unused))
+                first = max(
+                    self.batch_usage.get_used_count(segment), self.used_batch_count - offset
+                )
+                segments.append((index, offset, range(first, segment.held_out_batch_count)))
             offset += segment.held_out_batch_count
         return segments
 

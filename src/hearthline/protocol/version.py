@@ -56,6 +56,7 @@ class ProtocolRules(_Version3Rules, frozen=True, kw_only=True):
     admits_with_backlog: bool  # keys that have left close no slot, and get half of the audits
     audits_awards_separately: bool  # while the budget has room, no award vests on a sample
     replays_accepted_updates: bool  # a round awaits their replays if its budget covers them
+    mixes_segments: bool  # held-out batches are drawn in the proportions of the training data
 
 
 @functools.cache

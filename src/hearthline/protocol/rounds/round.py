@@ -18,6 +18,7 @@ from hearthline.protocol.messages import Receipt
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
+    BatchId,
     DisclosedBatches,
     ExtensionCause,
     ModelBuildInputs,
@@ -99,6 +100,7 @@ class Round:
         self._milestones: dict[str, int] = {}
         self._pool = pool
         self._spec = spec
+        self._step_batch: BatchId | None = None  # taken with the score batches, but still secret
         self._reveal_seconds: Counter[int] = Counter()
         self._stored_models: dict[tuple[Digest, int], ModelEntry] = {}  # by (mean, step)
         self._draining_count = 0  # of storage nodes, when their number last closed a wave
@@ -146,9 +148,9 @@ class Round:
         return [seconds[index] for index in range(max(seconds, default=-1) + 1)]
 
     def count_undisclosed_batches(self) -> int:
-        """Return the most held-out batches that the round could still disclose."""
+        """Return the most held-out batches that the round could still take from the pool."""
         score_count = 0 if self.challenge else self.opening.parameters.scoring.gradient_batch_count
-        return score_count + (self.disclosed_batches.step is None)
+        return score_count + ((self._step_batch or self.disclosed_batches.step) is None)
 
     def abandon_round(self, reason: str) -> None:
         """End the round with this batch. It keeps its submissions and its model."""
@@ -326,7 +328,7 @@ class Round:
         self.challenge = RoundChallenge(derive_challenge_seed(self.seed), rules)
         if shards:
             self.disclosed_batches = DisclosedBatches(
-                self._pool.take_batches(self.opening.data, rules.gradient_batch_count)
+                self._take_batches(rules.gradient_batch_count)
             )
             self.committees.close_commits(
                 shards,
@@ -335,6 +337,14 @@ class Round:
                 self.disclosed_batches.score,
                 self._established_workers,
             )
+
+    def _take_batches(self, score_count: int) -> tuple[BatchId, ...]:
+        """Return the score batches. From version 4 on, also take the step batch."""
+        if not self.opening.protocol_rules.mixes_segments:
+            return self._pool.take_batches(self.opening.data, score_count)
+        batches = self._pool.take_mixed_batches(self.opening.data, score_count + 1, self.seed)
+        self._step_batch = batches[-1]
+        return batches[:-1]
 
     def _seal_reveals(self) -> None:
         self.submissions.is_sealed = True
@@ -347,6 +357,6 @@ class Round:
         if stage is RevealStage.OPEN or not self.submissions.reveals:
             return
         if (step_batch := self.disclosed_batches.step) is None:
-            (step_batch,) = self._pool.take_batches(self.opening.data, 1)
+            step_batch = self._step_batch or self._pool.take_batches(self.opening.data, 1)[0]
             self.disclosed_batches = replace(self.disclosed_batches, step=step_batch)
         self.committees.close_reveals(stage, step_batch)

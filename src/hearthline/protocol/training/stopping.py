@@ -18,7 +18,7 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
     trained_round_count: int = 0  # rounds that accepted an update
     loss: int | None = None  # the latest evaluation loss
     plateau_loss: int | None = None  # the loss at the last progress
-    plateau_round_count: int = 0  # trained rounds since then
+    plateau_round_count: int = 0  # trained rounds since then; negative after `defer_plateau`
     reserved_amount: int = 0  # forfeits that may still be refunded
     # By key: pending amounts that the operator had paid out before a restore lost their audits.
     prepaid_amounts: dict[str, int] = {}
@@ -34,10 +34,20 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
         if header.evaluation_loss is None:
             return
         improvement = round(parameters.plateau_improvement * LOSS_SCALE)
-        if self.plateau_loss is None or header.evaluation_loss < self.plateau_loss - improvement:
+        if self.plateau_round_count < 0:
+            self.plateau_loss = header.evaluation_loss
+            self.plateau_round_count += 1
+        elif self.plateau_loss is None or header.evaluation_loss < self.plateau_loss - improvement:
             self.plateau_loss, self.plateau_round_count = header.evaluation_loss, 0
         else:
             self.plateau_round_count += 1
+
+    def defer_plateau(self, parameters: Parameters) -> None:
+        """Measure progress from the loss after `plateau_rounds` further rounds.
+
+        The evaluation set lacks added data, so its loss can rise while the model learns that data.
+        """
+        self.plateau_round_count = -parameters.plateau_rounds
 
     def add_transfers(self, transfers: Iterable[Transfer]) -> None:
         """Spend refunds, and return forfeits to the budget unless they were paid out."""

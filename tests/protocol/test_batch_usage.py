@@ -1,0 +1,80 @@
+"""Held-out batches follow the proportions of the training data."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from hearthline.protocol.batch_usage import BatchUsage
+from hearthline.protocol.entries import AddData, SetPaused, SetProtocolVersion
+from hearthline.protocol.version import PROTOCOL_VERSION
+from tests.support.committees import run_round
+from tests.support.simulation import create_pool, use_protocol_version
+
+
+def add_segment(pool, **changes):
+    pool.propose_entry(AddData(replace(pool.genesis.data, held_out_root="1" * 64, **changes)))
+
+
+def run_rounds(pool, round_count):
+    """Return the batches of each round, with its step batch last."""
+    bodies = [run_round(pool, 2).body for _ in range(round_count)]
+    return [(*body.score_batches, body.step_batch) for body in bodies]
+
+
+@pytest.mark.parametrize("gradient_batch_count", [1, 2])
+def test_step_is_also_chosen_on_added_data(gradient_batch_count):
+    scoring = create_pool(4).machine.pool.parameters.scoring
+    pool = create_pool(4, scoring=replace(scoring, gradient_batch_count=gradient_batch_count))
+    add_segment(pool)
+    rounds = run_rounds(pool, 12)
+    assert {batches[-1][0] for batches in rounds} == {0, 1}
+    assert {batches[0][0] for batches in rounds} == {0, 1}
+
+
+def test_batches_follow_the_training_sequences():
+    pool = create_pool(4)
+    add_segment(pool, training_sequence_count=3 * pool.genesis.data.training_sequence_count)
+    batches = [batch for batches in run_rounds(pool, 12) for batch in batches]
+    assert len(set(batches)) == len(batches)
+    assert Counter(segment_index for segment_index, _ in batches) == {0: 9, 1: 27}
+
+
+def test_other_segments_replace_one_that_is_used_up_or_withdrawn():
+    first = replace(create_pool(4).genesis.data, held_out_batch_count=2)
+    second = replace(first, held_out_root="1" * 64, is_withdrawn=True)
+    third = replace(first, held_out_root="2" * 64, held_out_batch_count=5)
+    batches = BatchUsage().take_batches([first, second, third], 8, "0" * 64)
+    assert sorted(batches) == [(0, 0), (0, 1), *((2, index) for index in range(5))]
+
+
+def test_loss_that_rises_with_added_data_is_no_plateau():
+    pool = create_pool(4, plateau_rounds=4)
+    header, state = run_round(pool, 2).header, pool.machine.pool
+
+    def add_rounds(*losses):
+        for loss in losses:
+            state.progress.add_round(
+                state.parameters, replace(header, evaluation_loss=loss * 10**8)
+            )
+        return state.get_stop_reason()
+
+    assert add_rounds(5) is None
+    state.process_operator_entry(AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
+    assert add_rounds(5, 38, 30, 29, 28, 27, 26, 25, 24) is None
+    assert "plateau" in add_rounds(24, 25, 24, 24)
+
+
+def test_upgrade_continues_after_the_batches_of_version_3():
+    pool = create_pool(4)
+    use_protocol_version(pool, 3)
+    add_segment(pool)
+    old_batches = [batch for batches in run_rounds(pool, 3) for batch in batches]
+    assert old_batches == [(0, index) for index in range(9)]
+    pool.propose_entry(SetPaused(True))
+    del pool.machine.apply_batch
+    pool.propose_entry(SetProtocolVersion(PROTOCOL_VERSION))
+    pool.propose_entry(SetPaused(False))
+    new_batches = [batch for batches in run_rounds(pool, 3) for batch in batches]
+    assert set(new_batches).isdisjoint(old_batches)
+    assert {segment_index for segment_index, _ in new_batches} == {0, 1}
