@@ -75,6 +75,9 @@ class ValidatorRound:
         self._scorer_task: asyncio.Task[None] | None = None
         self._tasks: dict[int, tuple[tasks.Task, asyncio.Task[None]]] = {}
         self._shared_calls: dict[tuple[object, ...], asyncio.Task[Any]] = {}
+        # A restarted attempt repeats these tasks. Unlike a shared call, they end with their task.
+        self._gradients: dict[BatchId, SumValues] = {}
+        self._evaluation_loss: int | None = None
         self._stage_times_ms: dict[int, dict[str, int]] = defaultdict(dict)  # by task ID
 
     async def run_until_final(self) -> None:
@@ -127,10 +130,14 @@ class ValidatorRound:
         """Return the sum or the gradient that `task` asks for."""
         if isinstance(task, tasks.SumTask):
             return await self._sums.compute_sum(task)
-        adapter, _ = await self._call_once(self._fetch_model)
-        tokens = await self._call_once(self._fetch_batch, task.batch, task.batch_index)
-        rules, threads = (await self.fetch_challenge()).rules, self.context.threads
-        return await threads.run_job(compute_batch_gradient, adapter, tokens, rules)
+        if task.batch not in self._gradients:
+            adapter, _ = await self._call_once(self._fetch_model)
+            tokens = await self._call_once(self._fetch_batch, task.batch, task.batch_index)
+            rules = (await self.fetch_challenge()).rules
+            self._gradients[task.batch] = await self.context.threads.run_job(
+                compute_batch_gradient, adapter, tokens, rules
+            )
+        return self._gradients[task.batch]
 
     async def compute_rows(self, task: tasks.ReportTask) -> Sequence[Row]:
         """Return the rows that `task` asks for, or none if an audit's inputs are gone."""
@@ -148,6 +155,10 @@ class ValidatorRound:
                 except RefusedError as error:
                     _logger.warning("cannot audit round %d: %s", task.round_number, error)
                     return []
+            case tasks.EvaluationTask():
+                if self._evaluation_loss is None:
+                    self._evaluation_loss = await self._compute_loss(task)
+                return [(self._evaluation_loss,)]
         return [(await self._compute_loss(task),)]
 
     async def build_report(self, task: tasks.ReportTask, rows: Sequence[Row]) -> Report:
