@@ -72,15 +72,15 @@ Direct use of the socket needs at most 186 kB per unread response, but discards 
 autogroups divide CPU time between POSIX sessions, and the generators share the validators'. In their own, they waited 1.5 s for a
 core in the last 1.25 s, in total, instead of 3.2-3.7 s.
 
-**The rest was the harness.** `bench` now starts its generators in their own session. These runs alternated, on four cores that ran nothing else, with
+**The rest was the harness.** `bench` now starts its generators in their own session. These runs alternated, except that the fourth pair began with the old session. They had four cores,
 the same buffers and a commit window of 85 s. Each was stopped after its seal, and no deadline moved.
 
 | Generators' session | Late reveals of 200 | Largest start lag, ms | Slowest answer, s |
 |---|---|---|---|
-| The validators' | 11, 21, 0 | 198, 462, 95 | 68, 41, 41 |
-| Their own | 0, 0, 0 | 73, 101, 32 | 67, 85, 61 |
+| The validators' | 11, 21, 0, 31 | 198, 462, 95, 332 | 68, 41, 41, 54 |
+| Their own | 0, 0, 0, 0 | 73, 101, 32, 95 | 67, 85, 61, 54 |
 
-The 32 late ones were scheduled at most 403 ms before the deadline, over 2 s after the send-by time. The generators finished passing 28 to their sockets
+The 63 late ones were scheduled at most 442 ms before the deadline, over 2 s after the send-by time. The generators finished passing 56 to their sockets
 after the deadline, and the others at most 24 ms before it. The schedule, the sizes and the product's code are the same in both rows.
 
 | Part | What remains |
