@@ -9,6 +9,8 @@ from tokenizers import Tokenizer
 from benchmarks.independent import wire
 
 MAX_EVALUATION_COUNT = 64
+INCLUDED_REPLAY_COUNT = 8  # a small pool orders further ones, to replay every update that it merges
+PASSES_PER_REPLAYED_TOKEN = 3  # a backward pass costs two forward passes
 REPORT_WIDTH = 7  # a measurement and a row check
 
 
@@ -158,6 +160,18 @@ def check_held_out_overlap(history):
         )
 
 
+def count_extra_replay_tokens(history, body, key):
+    """Return the work of the replays beyond `INCLUDED_REPLAY_COUNT` that `key` has signed."""
+    shard_sizes = [
+        audit["shard"][2]
+        for audit in body["evidence"]["audits"]
+        if any(report["key"] == key for report in audit["reports"])
+    ]
+    max_count = 3 * body["opening"]["parameters"]["replays_per_validator"]
+    sequence_count = sum(sorted(shard_sizes, reverse=True)[INCLUDED_REPLAY_COUNT:max_count])
+    return PASSES_PER_REPLAYED_TOKEN * sequence_count * history.genesis["model"]["sequence_length"]
+
+
 def check_validators(history):
     check, spec, ejected_keys = history.check_promise, history.genesis["model"], set()
     token_limit = MAX_EVALUATION_COUNT * spec["sequence_length"] * spec["batch_sequence_count"]
@@ -168,7 +182,8 @@ def check_validators(history):
             if key not in history.dishonest_keys:
                 check(
                     "P5",
-                    result["token_count"] <= token_limit,
+                    result["token_count"]
+                    <= token_limit + count_extra_replay_tokens(history, record["body"], key),
                     "evaluations are bounded",
                     number,
                     result,
