@@ -278,9 +278,22 @@ def test_revisions_of_training_text_are_not_held_out(store, revision_count):
     assert not find_markers(held_out) & find_markers(training)
 
 
-@pytest.mark.parametrize("copy_count", [5, 10])
-def test_public_text_that_an_addition_repeats_is_not_held_out(store, copy_count):
-    pages = generate_texts(100, 2, 60)
+@pytest.mark.parametrize(
+    ("page_count", "copy_count"),
+    [
+        (100, 5),
+        (100, 10),
+        pytest.param(
+            50,
+            20,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the copies count as boilerplate"
+            ),
+        ),
+    ],
+)
+def test_public_text_that_an_addition_repeats_is_not_held_out(store, page_count, copy_count):
+    pages = generate_texts(page_count, 2, 60)
     public = find_markers(store.read_training(store.add_texts(pages).segment))
     copies = [f"{index} {text}" for index, text in enumerate(pages * copy_count)]
     segment = store.add_texts([*copies, *NEW_TEXTS], held_out_percent=25).segment
