@@ -15,6 +15,7 @@ from hearthline.coordinator.archive import Archive
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.formats import Checkpoint
 from hearthline.coordinator.replication.log import LOG_START
+from hearthline.coordinator.restore import LaterChanges, rebase_database
 from hearthline.operations import backup
 from hearthline.operations.administration import apply_assignments, register_validator
 from hearthline.operations.connection import connect_operator
@@ -537,6 +538,25 @@ async def test_backup_with_another_settlement_of_a_paid_number_is_refused(start_
             await operator.restore_backup(2, keep_addresses=True, confirms_stakes=False)
         await operator.restore_backup(1, keep_addresses=True, confirms_stakes=False)
         assert (await operator.run_operation(settle_vested_rewards, None, 1)).settlement is None
+
+
+@pytest.mark.parametrize("is_rolled_back", [False, True])
+async def test_upgrade_after_a_rollback_skips_batches_of_added_segments(tmp_path, is_rolled_back):
+    pool, _ = create_old_pool(tmp_path / "pool", 3)
+    segment = replace(pool.genesis.data, held_out_root="1" * 64)
+    if is_rolled_back:
+        (pool.path / "first-upgrade-round").write_text("1\n")
+    path = pool.get_node_directory("coordinator-0") / DATABASE_FILE_NAME
+    state = rebase_database(pool, path, 12, True, LaterChanges(is_complete=True))
+    async with start_cluster(pool) as cluster:
+        await cluster.client.append_entries([entries.AddData(segment)])
+        before = await cluster.client.count_unused_batches()
+        async with connect_operator(pool) as connection:
+            await upgrade_pool(connection, pool)
+        after = await cluster.client.count_unused_batches()
+    assert state.lost_rounds == ((2, 11),)
+    assert (before[0] - after[0], before[1] - after[1]) == (0, 10 * is_rolled_back)
+    assert int((pool.path / "first-upgrade-round").read_text()) == (1 if is_rolled_back else 11)
 
 
 def test_withdrawal_stays_lost_in_a_backup_from_before_its_repetition(tmp_path):

@@ -30,8 +30,14 @@ from hearthline.pool.config_editing import (
     write_parameters,
 )
 from hearthline.pool.directory import PoolDirectory
-from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
-from hearthline.protocol.entries import SetParameters, SetProtocolVersion, UpgradeProtocol
+from hearthline.pool.files import write_atomically
+from hearthline.pool.usage_limits import build_usage_limit, read_usage_limits, record_usage_limit
+from hearthline.protocol.entries import (
+    SetParameters,
+    SetProtocolVersion,
+    SkipMixedBatches,
+    UpgradeProtocol,
+)
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import Configuration, ModelSpec, count_training_sequences
 from hearthline.protocol.parameters import Parameters
@@ -42,6 +48,7 @@ from hearthline.protocol.version import PROTOCOL_VERSION
 
 _SAMPLE_TOKEN_COUNT = 2**21
 _RECENT_ROUND_COUNT = 100
+_FIRST_UPGRADE_FILE = "first-upgrade-round"  # an earlier release would rewrite usage-limits.json
 _TUNED_NAMES = ("shard_sequence_count", "training_batch_size", "learning_rate", "update_rms")
 _GENERATED_VALIDATOR_COUNT = 3  # by `init` of release 0.1.0
 _VERSION_2_AUDIT_TOLERANCE = 0.003  # the default
@@ -76,6 +83,7 @@ async def upgrade_pool(
         return UpgradeResult(PROTOCOL_VERSION, changes, ["The pool is already upgraded."])
     previous, notes = await coordinator.get_parameters(), []
     _check_assignments(previous, status, assignments)
+    await _skip_rolled_back_batches(connection, pool, previous, status)
     if status.protocol_version == 1:
         notes = await _upgrade_version_1(connection, pool, status, assignments, report_line)
     else:
@@ -86,10 +94,30 @@ async def upgrade_pool(
     return UpgradeResult(PROTOCOL_VERSION, changes, notes)
 
 
+def _get_last_opened_round(status: Status) -> int:
+    return max([status.round_number, *(last for _, last in status.lost_rounds)])
+
+
+async def _skip_rolled_back_batches(
+    connection: PoolClients, pool: PoolDirectory, parameters: Parameters, status: Status
+) -> None:
+    """Record the pool's first upgrade, or skip the batches of the rounds lost since then."""
+    if not (path := pool.path / _FIRST_UPGRADE_FILE).exists():
+        write_atomically(path, b"%d\n" % _get_last_opened_round(status))
+    first_round = int(path.read_text()) + 1
+    round_count = sum(
+        len(range(max(first, first_round), last + 1)) for first, last in status.lost_rounds
+    )
+    if round_count:
+        counts = [item.gradient_batch_count for item in read_usage_limits(pool.path)]
+        batch_count = max([parameters.scoring.gradient_batch_count, *counts]) + 1
+        await connection.append_entry(SkipMixedBatches(round_count * batch_count))
+
+
 def _check_assignments(previous: Parameters, status: Status, assignments: Sequence[str]) -> None:
     """Refuse bad `assignments` before the upgrade, which cannot be undone, is logged."""
     number = override_parameters(previous, assignments).last_waived_round
-    if number > max([status.round_number, *(last for _, last in status.lost_rounds)]):
+    if number > _get_last_opened_round(status):
         raise RefusedError(ErrorCode.WRONG_ROUND, f"last_waived_round ({number}) has not opened")
 
 

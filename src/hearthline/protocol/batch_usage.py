@@ -80,6 +80,14 @@ class BatchUsage(msgspec.Struct):
             used_count += lost.compute_max_count(segment, segments)
         self.raise_used_counts({root: used_count})
 
+    def skip_mixed_batches(self, segments: Sequence[DataSegment], batch_count: int) -> None:
+        """Mark the first batches of each later segment that `batch_count` batches can include."""
+        counts = {item.held_out_root: self.count_unused_batches(item) for item in segments[:1]}
+        lost = LostBatches(batch_count, counts)  # only the first segment was certainly there
+        self.raise_used_counts(
+            {item.held_out_root: lost.compute_max_count(item, segments) for item in segments[1:]}
+        )
+
     def take_batches(
         self, segments: Sequence[DataSegment], count: int, seed: Seed
     ) -> tuple[BatchId, ...]:

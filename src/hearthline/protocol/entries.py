@@ -169,6 +169,15 @@ class SetProtocolVersion(LogEntry, frozen=True):
     protocol_version: Count
 
 
+class SkipMixedBatches(LogEntry, frozen=True):
+    """Skip each later segment's share of the `batch_count` batches of rolled-back rounds.
+
+    Those rounds drew from all segments, but an earlier release's restore skips in their order.
+    """
+
+    batch_count: Count
+
+
 class AbandonRound(LogEntry, frozen=True):
     """Make the overdue round final without scores, pay or a new model, and pause the pool.
 
@@ -196,6 +205,7 @@ OperatorEntry = (
     | RegisterValidator
     | RetireValidator
     | ConfirmStakes
+    | SkipMixedBatches
     | AddData
     | WithdrawData
     | RecordSettlement

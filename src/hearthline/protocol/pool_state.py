@@ -214,6 +214,8 @@ class PoolState(msgspec.Struct, kw_only=True):
                 return self._upgrade_protocol(entry, writer_version)
             case entries.SkipRounds():
                 self._skip_rounds(entry.next_round_number)
+            case entries.SkipMixedBatches():
+                self.convert_used_batch_count().skip_mixed_batches(self.data, entry.batch_count)
         return None
 
     def _set_parameters(self, entry: entries.SetParameters) -> Refusal | None:
