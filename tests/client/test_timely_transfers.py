@@ -67,3 +67,19 @@ async def test_timely_transfer_stays_open_beside_later_ones(monkeypatch, is_conn
     message = Signed(Reveal(1, "0" * 64, len(DATA), "0" * 64), "0" * 64, "0" * 128)
     upload = RevealUpload(SimpleNamespace(send_request=send_request), message, DATA, ["paused"])
     assert await upload.obtain_receipt() == ("later" if is_connection_dead else "first")
+
+
+@pytest.mark.parametrize(
+    ("offset", "remaining_s", "is_kept"), [(4, 200, True), (4, 900, False), (6, 100, False)]
+)
+async def test_upload_stays_on_a_node_without_the_log_if_a_new_one_would_be_late(
+    offset, remaining_s, is_kept
+):
+    async def send_request(name, *arguments):
+        return UploadState(offset, is_active=True, is_connected=name != "cut")
+
+    message = Signed(Reveal(1, "0" * 64, len(DATA), "0" * 64), "0" * 64, "0" * 128)
+    transport, now_s = SimpleNamespace(send_request=send_request), time.monotonic()
+    upload = RevealUpload(transport, message, DATA, ["other", "cut"], now_s, now_s + remaining_s)
+    end_s = await upload._estimate_end_s(storage_reveals._Transfer("cut", now_s - 200))
+    assert (end_s < now_s + remaining_s) is is_kept

@@ -229,13 +229,19 @@ class RevealUpload:
         transfer.is_complete = bool(
             state and state.is_connected and state.offset == len(self._data)
         )
-        if state is None or (not state.is_connected and await self._is_next_node_connected()):
+        if state is None:
             return math.inf
         # A buffering proxy passes the request on only when it has the whole body.
         size, now_s = state.offset if state.is_active else transfer.sent_size, time.monotonic()
         has_progressed, transfer.probed_size = size > transfer.probed_size, size
+        duration_s = (now_s - transfer.start_s) * len(self._data) / max(1, size)
+        if not state.is_connected and await self._is_next_node_connected():
+            # The node may reconnect, so a timely upload stays if a new one would be late.
+            is_needed = transfer.start_s + duration_s <= self._deadline_s < now_s + duration_s
+            if not (is_needed and has_progressed and size < len(self._data)):
+                return math.inf
         if has_progressed:
-            return transfer.start_s + (now_s - transfer.start_s) * len(self._data) / size
+            return transfer.start_s + duration_s
         # Until the receipt, the node may have the only copy.
         is_overdue = transfer.start_s <= self._send_by_s <= now_s < self._deadline_s
         if state.offset < len(self._data) or (is_overdue and state.is_connected):
