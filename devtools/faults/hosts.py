@@ -161,9 +161,22 @@ class VirtualHostNodes(MachineNodes):
 
     @asynccontextmanager
     async def _fill_disk(self, name: str) -> AsyncIterator[None]:
+        """A node that has started must keep running. One that is starting may exit with ENOSPC."""
         async with self._locks[name]:
+            is_starting = self._mark_stopped_if_starting(name)
             with self.disks[name].occupy_free_space():
                 yield
+            if is_starting:
+                exit_code = self.get_exit_codes().get(name)
+                if is_error_at_start(exit_code, self._read_log(name), errno.ENOSPC):
+                    self.restart_node(name)
+                self.stopped_names.discard(name)  # so that any other exit fails the run
+
+    def _mark_stopped_if_starting(self, name: str) -> bool:
+        """Return whether node `name` is still starting; if so, the caller checks its exit."""
+        if is_starting := self.is_running(name) and not has_started(self._read_log(name)):
+            self.stopped_names.add(name)
+        return is_starting
 
     @asynccontextmanager
     async def _stall_disk(self, name: str) -> AsyncIterator[None]:
@@ -194,14 +207,12 @@ class VirtualHostNodes(MachineNodes):
         A node that has started must keep running. One that is still starting may exit with EIO.
         """
         async with self._locks[name]:
-            is_starting = self.is_running(name) and not has_started(self._read_log(name))
-            if is_starting:
-                self.stopped_names.add(name)
+            is_starting = self._mark_stopped_if_starting(name)
             self.disks[name].drop_unsynced_writes()
             yield
             exit_code = self.get_exit_codes().get(name)  # a restart would hide an unexpected exit
             if exit_code is None or (
-                is_starting and is_eio_at_start(exit_code, self._read_log(name))
+                is_starting and is_error_at_start(exit_code, self._read_log(name), errno.EIO)
             ):
                 self.stopped_names.add(name)
                 self.kill_node(name)
@@ -272,10 +283,10 @@ def has_started(log_text: str) -> bool:
     return _STARTED_PATTERN.search(log_text) is not None
 
 
-def is_eio_at_start(exit_code: int, log_text: str) -> bool:
-    """Return whether a process exited with the message of EIO, before it had finished its start."""
+def is_error_at_start(exit_code: int | None, log_text: str, error_number: int) -> bool:
+    """Return whether a process exited with the message of `error_number` while it started."""
     last_line = log_text.rstrip().rpartition("\n")[2]
-    return exit_code == 1 and os.strerror(errno.EIO) in last_line and not has_started(log_text)
+    return exit_code == 1 and os.strerror(error_number) in last_line and not has_started(log_text)
 
 
 def run_on_host(

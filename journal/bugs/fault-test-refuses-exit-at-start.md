@@ -9,6 +9,7 @@
   finished a round. The systemd units restart a node after any exit; `up` stops after three consecutive failures.
 - **Fix:** The test accepts an exit only with code 1, EIO in the last line, and no start-up message from that process. It then restarts the node
   with its host, and all checks apply to it. Any other exit fails the run as before. The seed then passed.
+- **The same with a full disk:** In seed 111008, a coordinator started just as its disk was filled, and exited with ENOSPC. `full_disk` now has the same rule.
 - **Rejected:** Delaying the fault until the node has started changes the schedule, and leaves this case untested. Retrying in
   the node duplicates its supervisor, and an aborted file system cannot be unmounted while it holds a file there.
 - **Test:** `tests/faults/test_starting_nodes.py`, which fails the disks of all four roles in this way

@@ -1,11 +1,12 @@
 """Nodes whose disk fails while they start."""
 
+import errno
 import shutil
 from unittest.mock import Mock
 
 import pytest
 
-from devtools.faults.hosts import has_started, is_eio_at_start
+from devtools.faults.hosts import has_started, is_error_at_start
 from devtools.faults.scenarios import Step
 from tests.faults.test_scenarios import check_fault_groups, requires_virtual_hosts
 
@@ -22,15 +23,17 @@ EIO_LINE = "OSError: [Errno 5] Input/output error: 'lock'\n"
     ],
 )
 def test_only_eio_before_the_start_has_finished_excuses_an_exit(exit_code, log_text, is_expected):
-    assert is_eio_at_start(exit_code, log_text) is is_expected
+    assert is_error_at_start(exit_code, log_text, errno.EIO) is is_expected
 
 
 @requires_virtual_hosts
-def test_nodes_recover_from_a_disk_that_fails_while_they_start(tmp_path, monkeypatch):
+@pytest.mark.parametrize("action", ["failing_disk", "full_disk"])
+def test_nodes_recover_from_a_disk_that_fails_while_they_start(tmp_path, monkeypatch, action):
     monkeypatch.setattr("tests.faults.test_scenarios.shutil", Mock())  # keeps the logs
     names = ("coordinator-0", "storage-0", "validator-0", "reference-0")
+    faults = (("failing_disk", 0), (action, 4))
     # A node's second fault begins as soon as the first one has restarted it.
-    steps = [Step("failing_disk", name, duration_s) for duration_s in (0, 4) for name in names]
+    steps = [Step(kind, name, duration_s) for kind, duration_s in faults for name in names]
     check_fault_groups(tmp_path, 3, (steps, 1, "opened"))
     for name in names:  # a changed log message would excuse every later exit with EIO
         log_text = (tmp_path / "data" / "logs" / f"{name}.log").read_text()
