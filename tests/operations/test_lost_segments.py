@@ -3,10 +3,11 @@
 import shutil
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.model.standard_library import list_pool_files
 from hearthline.pool.held_out import read_held_out_tokens
-from hearthline.pool.segments import read_segment_records
+from hearthline.pool.segments import read_segment_records, write_segment_record
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.support.corpus import generate_texts, write_json_lines
 from tests.support.operations import invoke_json, wait_for_storage
@@ -113,6 +114,20 @@ def test_restore_publishes_an_interrupted_addition_only_with_its_files(nodes, tm
     assert "segment 2 was incomplete" in result["report"]["notes"][0]
     (segment,) = invoke_json("pool", "add-data", path, *FILES[60:100])["segments"]
     assert segment["held_out_digest"] == interrupted.held_out_digest
+
+
+def test_repetition_completes_an_addition_that_was_interrupted_after_its_entry(nodes):
+    path = nodes.pool.path
+    invoke_json("pool", "add-data", path, *FILES[15:60])
+    write_segment_record(path, replace(read_segment_records(path, ())[-1], publication="pending"))
+    assert invoke_json("pool", "add-data", path, *FILES[15:60])["segments"] == []
+    assert read_segment_records(path, ())[-1].publication == "complete"
+
+
+def test_backup_omits_subdirectories_of_the_operator(nodes, tmp_path):
+    (nodes.pool.path / "settlements" / "paid").mkdir(parents=True)
+    manifest = invoke_json("pool", "backup", nodes.pool.path, tmp_path / "backup")
+    assert not any(name.startswith("settlements") for name in manifest["files"])
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file shows the lost additions")

@@ -559,6 +559,19 @@ async def test_upgrade_after_a_rollback_skips_batches_of_added_segments(tmp_path
     assert int((pool.path / "first-upgrade-round").read_text()) == (1 if is_rolled_back else 11)
 
 
+@pytest.mark.parametrize("factors", [(0.1,), (3, 0.1)])
+def test_lost_exports_count_at_the_highest_round_reward(tmp_path, factors):
+    pool, _ = create_old_pool(tmp_path / "pool", PROTOCOL_VERSION)
+    path = pool.get_node_directory("coordinator-0") / DATABASE_FILE_NAME
+    state = rebase_database(pool, path, 12, keep_addresses=False)
+    for factor in factors:
+        parameters = replace(PARAMETERS, round_reward=int(factor * ROUND_REWARD), total_budget=0)
+        assert state.process_operator_entry(entries.SetParameters(parameters)) is None
+    spent_amount = state.progress.spent_amount + state.progress.reserved_amount
+    assert state.process_operator_entry(entries.RecordSettlement(1, 3, is_paid=True)) is None
+    assert state.progress.spent_amount - spent_amount == 2 * max(1, *factors) * ROUND_REWARD
+
+
 def test_withdrawal_stays_lost_in_a_backup_from_before_its_repetition(tmp_path):
     pool_path, backup_path = tmp_path / "pool", tmp_path / "backup"
     segment = replace(create_pool(3).genesis.data, is_withdrawn=True)

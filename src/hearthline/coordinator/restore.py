@@ -126,6 +126,8 @@ def rebase_database(
             )
         _replace_storage_nodes(state, pool.config.storage_nodes, points, keep_addresses)
         state.is_paused = was_paused or not keep_addresses
+        reward = state.parameters.round_reward
+        state.restored_round_reward = max(state.restored_round_reward, reward)
         if not keep_addresses:  # a retired key can still have been slashed in the open round
             keys = {key for key, stake in state.stakes.items() if stake.release_round is None}
             state.revoke_stakes(keys.union(drawn_keys).difference(operator_keys))

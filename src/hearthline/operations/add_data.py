@@ -24,6 +24,7 @@ from hearthline.pool.segments import (
     has_segment_files,
     list_numbered_segments,
     mark_segment_withdrawn,
+    mark_segments_logged,
     read_segment_records,
     write_segment_record,
 )
@@ -63,6 +64,7 @@ async def add_data(
     options, report = CorpusOptions(**overrides), DataReport()
     async with lock_file(pool.path / DATA_LOCK_FILE):
         logged = await connection.coordinator.get_segments()
+        mark_segments_logged(pool.path, logged)
         await _withdraw_lost_segments(connection, pool, logged, report)
         records = read_segment_records(pool.path, logged)
         unlogged = [record for record in records[len(logged) :] if not record.segment.is_withdrawn]
@@ -295,8 +297,7 @@ async def _publish_segment(
     await connection.storage.upload_public_file(training_path)
     segment = replace(segment, row_tree=await _publish_row_tree(connection, pool, segment))
     await connection.append_entry(AddData(segment))
-    if record := find_segment_record(pool.path, segment):
-        write_segment_record(pool.path, replace(record, publication="complete"))
+    mark_segments_logged(pool.path, [segment])
     return segment
 
 

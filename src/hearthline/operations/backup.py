@@ -1,6 +1,7 @@
 """Backs up a running pool: its directory, a coordinator's database and its recent models."""
 
 import asyncio
+import itertools
 import shutil
 import time
 from collections.abc import Iterator
@@ -22,7 +23,7 @@ from hearthline.operations.connection import PoolClients
 from hearthline.pool import directory as layout
 from hearthline.pool import files
 from hearthline.pool.directory import PoolDirectory
-from hearthline.pool.segments import read_segment_records
+from hearthline.pool.segments import mark_segments_logged, read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
 from hearthline.pool.usage_limits import RestorePoint, build_usage_limit, record_usage_limit
 from hearthline.protocol.crypto import Digest
@@ -73,7 +74,8 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
         async with files.lock_file(pool.path / layout.DATA_LOCK_FILE):
             unix_time_ms = time.time_ns() // 10**6
             state = await _copy_current_database(connection, pool, path / DATABASE_FILE_NAME)
-            read_segment_records(pool.path, await coordinator.get_segments())
+            read_segment_records(pool.path, segments := await coordinator.get_segments())
+            mark_segments_logged(pool.path, segments)
             await asyncio.to_thread(_copy_pool_files, pool.path, path)
         limit = build_usage_limit(state.final_round_number, state.parameters)
         digest = files.compute_blob_ref(path / DATABASE_FILE_NAME).digest
@@ -181,7 +183,7 @@ def copy_file(source: Path, path: Path) -> None:
 def _copy_pool_files(pool_path: Path, path: Path) -> None:
     copy_file(pool_path / layout.GENESIS_FILE, path / GENESIS_COPY)
     for pattern in _FILE_PATTERNS:
-        for source in pool_path.glob(pattern):
+        for source in itertools.filterfalse(Path.is_dir, pool_path.glob(pattern)):
             if pattern in STORE_PATTERNS:
                 files.check_stored_file(source)
             copy_file(source, path / source.relative_to(pool_path))

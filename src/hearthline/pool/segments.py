@@ -92,6 +92,13 @@ def mark_segment_withdrawn(
         write_segment_record(pool_path, record)
 
 
+def mark_segments_logged(pool_path: Path, logged: Sequence[DataSegment]) -> None:
+    """Record that the additions of `logged` are complete, also if their commands did not end."""
+    for segment in logged:
+        if (record := find_segment_record(pool_path, segment)) and record.publication != "complete":
+            write_segment_record(pool_path, replace(record, publication="complete"))
+
+
 def mark_lost_withdrawals(pool_path: Path, backup_path: Path) -> None:
     """Keep a repeated `add-data` from adding documents that were withdrawn after the backup.
 

@@ -65,6 +65,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     storage_version: int = 0
     storage_health: StorageHealth = msgspec.field(default_factory=StorageHealth)
     data: tuple[DataSegment, ...]
+    restored_round_reward: int = 0  # the highest `round_reward` since a restore; 0 without one
     used_batch_count: int = 0  # before version 4: the next batch, counted through all segments
     batch_usage: BatchUsage = msgspec.field(default_factory=BatchUsage)
     ticket_bits: int = 0  # the price that demand has set; `min_ticket_bits` applies if higher
@@ -229,6 +230,9 @@ class PoolState(msgspec.Struct, kw_only=True):
         is_changed = entry.parameters.audit_tolerance != tolerance
         if is_changed and get_rules(self.protocol_version).keeps_audit_tolerances:
             self.vesting.past_tolerances.append((self.next_round_number - 1, tolerance))
+        if self.restored_round_reward:  # the operator repeats the lost changes
+            reward = entry.parameters.round_reward
+            self.restored_round_reward = max(self.restored_round_reward, reward)
         self.parameters = entry.parameters
         return None
 
@@ -291,7 +295,8 @@ class PoolState(msgspec.Struct, kw_only=True):
         for first, last in self.lost_rounds:
             if first <= paid_round <= last:
                 progress = self.progress
-                progress.spent_amount += (paid_round - first + 1) * self.parameters.round_reward
+                reward = max(self.parameters.round_reward, self.restored_round_reward)
+                progress.spent_amount += (paid_round - first + 1) * reward
                 progress.spent_amount += progress.reserved_amount  # they may have refunded it
                 progress.prepaid_amounts = self.vesting.sum_amounts_by_key()
                 self.vesting.refunds.prepay_restored_claims()
