@@ -10,6 +10,7 @@
 - **Fix:** The test accepts an exit only with code 1, EIO in the last line, and no start-up message from that process. It then restarts the node
   with its host, and all checks apply to it. Any other exit fails the run as before. The seed then passed.
 - **The same with a full disk:** In seed 111008, a coordinator started just as its disk was filled, and exited with ENOSPC. `full_disk` now has the same rule.
+  SQLite words both errors in its own way, which counts too.
 - **Rejected:** Delaying the fault until the node has started changes the schedule, and leaves this case untested. Retrying in
   the node duplicates its supervisor, and an aborted file system cannot be unmounted while it holds a file there.
 - **Test:** `tests/faults/test_starting_nodes.py`, which fails the disks of all four roles in this way
