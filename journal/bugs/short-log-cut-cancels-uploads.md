@@ -4,7 +4,9 @@
 - **How it showed:** Twelve uploads needed 33 s each. One of three nodes restarted, and another was later cut from the coordinator for 5.8 s.
   Four got a receipt, and the window was not repeated. The cut alone lost four.
 - **Cause:** A worker moved as soon as its node reported no connection to the log, even if a new upload could no longer finish. The state machine assumed 10 s.
-- **Fix:** An upload that advances and is timely stays on such a node while a new one would be late.
+- **Fix:** An upload that advances and is timely stays on such a node while a new one would be late. The worker tries a second node beside it
+  once, and moves if that is timely.
+- **Failed attempt:** Staying without that comparison. A tester showed that 4 of 4 workers then stayed on a slow node that was cut off for good.
 - **Limit:** The four uploads of the restarted node are still late: after a minority's failure, a repetition must fit into the time that is left.
 - **Cost:** None measured.
 - **Test:** `tests/client/test_timely_transfers.py::test_upload_stays_on_a_node_without_the_log_if_a_new_one_would_be_late`

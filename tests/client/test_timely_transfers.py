@@ -1,6 +1,7 @@
 """After the deadline, a client must not replace a timely upload to a busy node."""
 
 import asyncio
+import math
 import time
 from collections import Counter
 from types import SimpleNamespace
@@ -82,4 +83,29 @@ async def test_upload_stays_on_a_node_without_the_log_if_a_new_one_would_be_late
     transport, now_s = SimpleNamespace(send_request=send_request), time.monotonic()
     upload = RevealUpload(transport, message, DATA, ["other", "cut"], now_s, now_s + remaining_s)
     end_s = await upload._estimate_end_s(storage_reveals._Transfer("cut", now_s - 200))
-    assert (end_s < now_s + remaining_s) is is_kept
+    assert end_s == (now_s + remaining_s if is_kept else math.inf)
+
+
+async def test_upload_on_a_slow_node_without_the_log_is_compared_with_another(monkeypatch):
+    async def send_request(name, method, *arguments, **options):
+        if method == "GET":
+            return UploadState(4, is_active=True, is_connected=name != "cut")
+        counts[name] += 1
+        for transfer in upload._transfers.values():
+            transfer.start_s -= 200 * (name == "cut")
+        return await asyncio.Future() if name == "cut" else "receipt"
+
+    async def probe_repeatedly(transfer):
+        transfer.probed_size = 0  # so that each probe shows progress
+        return await estimate_end_s(transfer)
+
+    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 0.01)
+    message, counts = (
+        Signed(Reveal(1, "0" * 64, len(DATA), "0" * 64), "0" * 64, "0" * 128),
+        Counter(),
+    )
+    transport, now_s = SimpleNamespace(send_request=send_request), time.monotonic()
+    upload = RevealUpload(transport, message, DATA, ["cut", "other"], now_s + 195, now_s + 200)
+    estimate_end_s, upload._estimate_end_s = upload._estimate_end_s, probe_repeatedly
+    assert await asyncio.wait_for(upload.obtain_receipt(), 30) == "receipt"
+    assert counts == {"cut": 1, "other": 1}

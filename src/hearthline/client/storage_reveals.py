@@ -207,7 +207,7 @@ class RevealUpload:
                 return
             # If a second node is too slow as well, the cause is the sender's own link.
             if (
-                self._deadline_s < end_s
+                self._deadline_s <= end_s
                 and self._has_time_to_move()
                 and not self._has_compared_rates
             ):
@@ -237,9 +237,10 @@ class RevealUpload:
         duration_s = (now_s - transfer.start_s) * len(self._data) / max(1, size)
         if not state.is_connected and await self._is_next_node_connected():
             # The node may reconnect, so a timely upload stays if a new one would be late.
+            # Any other transfer that turns out to be timely then ranks before it.
             is_needed = transfer.start_s + duration_s <= self._deadline_s < now_s + duration_s
-            if not (is_needed and has_progressed and size < len(self._data)):
-                return math.inf
+            is_needed &= has_progressed and size < len(self._data)
+            return self._deadline_s if is_needed else math.inf
         if has_progressed:
             return transfer.start_s + duration_s
         # Until the receipt, the node may have the only copy.
