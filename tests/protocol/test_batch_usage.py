@@ -5,7 +5,7 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from hearthline.protocol.batch_usage import BatchUsage
+from hearthline.protocol.batch_usage import BatchUsage, sort_round_batches
 from hearthline.protocol.entries import AddData, SetPaused, SetProtocolVersion
 from hearthline.protocol.version import PROTOCOL_VERSION
 from tests.support.committees import run_round
@@ -30,6 +30,40 @@ def test_step_is_also_chosen_on_added_data(gradient_batch_count):
     rounds = run_rounds(pool, 12)
     assert {batches[-1][0] for batches in rounds} == {0, 1}
     assert {batches[0][0] for batches in rounds} == {0, 1}
+
+
+@pytest.mark.parametrize(
+    ("added_percent", "expected_indexes"),
+    [
+        (40, [{0}, {0, 1}, {0, 1}]),
+        (250, [{1}, {0, 1}, {0, 1}]),
+        (15, [{0}, {0}, {0, 1}]),
+    ],
+)
+def test_small_segment_supplies_step_batches_but_no_slice(added_percent, expected_indexes):
+    pool = create_pool(4)
+    sequence_count = pool.genesis.data.training_sequence_count * added_percent // 100
+    add_segment(pool, training_sequence_count=sequence_count)
+    columns = zip(*run_rounds(pool, 16), strict=True)
+    assert [{index for index, _ in batches} for batches in columns] == expected_indexes
+
+
+def test_only_small_segments_change_the_order_of_batches():
+    small = replace(create_pool(4).genesis.data, training_sequence_count=100)
+    large = replace(small, training_sequence_count=1000)
+    batches = ((1, 7), (2, 0), (1, 8), (0, 3), (2, 1))
+    expected = ((2, 0), (0, 3), (1, 7), (1, 8), (2, 1))
+    assert sort_round_batches([large, small, large], batches) == expected
+    assert sort_round_batches([small] * 5, batches) == batches
+    withdrawn = replace(large, is_withdrawn=True)
+    assert sort_round_batches([small, small, large, *[withdrawn] * 3], batches)[0] == (2, 0)
+
+
+def test_many_small_segments_do_not_take_most_step_batches():
+    small = replace(create_pool(4).genesis.data, training_sequence_count=100)
+    large, batches = replace(small, training_sequence_count=1000), ((1, 0), (0, 0), (0, 1))
+    assert sort_round_batches([large, small], batches) == ((0, 0), (0, 1), (1, 0))
+    assert sort_round_batches([large, *[small] * 3], batches) == ((0, 0), (1, 0), (0, 1))
 
 
 def test_batches_follow_the_training_sequences():

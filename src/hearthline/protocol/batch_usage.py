@@ -16,9 +16,39 @@ from hearthline.protocol.genesis import DataSegment
 from hearthline.protocol.records import BatchId
 from hearthline.protocol.sampling import compute_shuffle
 
+# The measurements are in journal/bugs/small-segments-zero-honest-updates.md.
+_SMALL_SEGMENT_PERCENT = 33  # of the training sequences
+_MAX_SORTED_BATCH_COUNT = 3  # with more, one score batch is under half of the gradient
+
 
 def _get_weight(segment: DataSegment) -> int:
     return max(1, segment.training_sequence_count)
+
+
+def sort_round_batches(
+    segments: Sequence[DataSegment], batches: Sequence[BatchId]
+) -> tuple[BatchId, ...]:
+    """Move the batches of small segments back. The first supplies the slice, the last the step.
+
+    A shard has few rows of a small segment. If that is in another script, an honest update's gain
+    and divergence on it depend on those rows, and differ a hundredfold among updates.
+    """
+    weights = {
+        index: _get_weight(segment)
+        for index, segment in enumerate(segments)
+        if not segment.is_withdrawn
+    }
+    total_weight = sum(weights.values())
+    small_weights = {
+        index: weight
+        for index, weight in weights.items()
+        if 100 * weight < _SMALL_SEGMENT_PERCENT * total_weight
+    }
+    # Small segments get the step batch only if large ones keep at least half of the step batches.
+    is_rare = 2 * len(batches) * sum(small_weights.values()) <= total_weight
+    count = len(batches) if is_rare and len(batches) <= _MAX_SORTED_BATCH_COUNT else -1
+    ordered = sorted(batches[:count], key=lambda batch: batch[0] in small_weights)
+    return (*ordered, *batches[count:])
 
 
 class LostBatches(msgspec.Struct, frozen=True):

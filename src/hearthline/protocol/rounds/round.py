@@ -6,6 +6,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.previews import has_previews
+from hearthline.protocol.batch_usage import sort_round_batches
 from hearthline.protocol.committees.attempt import RevealStage
 from hearthline.protocol.committees.committees import Committees, RevealedUpdate
 from hearthline.protocol.committees.entries import MeanEntry
@@ -343,6 +344,7 @@ class Round:
         if not self.opening.protocol_rules.mixes_segments:
             return self._pool.take_batches(self.opening.data, score_count)
         batches = self._pool.take_mixed_batches(self.opening.data, score_count + 1, self.seed)
+        batches = sort_round_batches(self.opening.data, batches)
         self._step_batch = batches[-1]
         return batches[:-1]
 
