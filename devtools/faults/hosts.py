@@ -32,7 +32,10 @@ _STALL_GAP_S = 0.1
 _MAX_CLOCK_STEP_S = 365 * 86_400
 _PARTIAL_CUT_PROBABILITY = 0.3  # per direction, so about half of the hosts stay connected
 _RESTART_TIMEOUT_S = 10  # another fault can cost the quorum during a rolling restart
-_SQLITE_ERRORS = ("disk I/O error", "database or disk is full")  # for EIO and ENOSPC
+_SQLITE_ERRORS = {
+    errno.EIO: ["disk I/O error"],
+    errno.ENOSPC: ["disk I/O error", "database or disk is full"],
+}
 # What a coordinator, a storage node, a validator and a reference worker log once they have started.
 _STARTED_PATTERN = re.compile(
     r" listens on | serves \d+ blobs |self-test passed|key \w+ in .+ has "
@@ -287,7 +290,8 @@ def has_started(log_text: str) -> bool:
 def is_error_at_start(exit_code: int | None, log_text: str, error_number: int) -> bool:
     """Return whether a process exited with the message of `error_number` while it started."""
     last_line = log_text.rstrip().rpartition("\n")[2]
-    has_message = any(text in last_line for text in (os.strerror(error_number), *_SQLITE_ERRORS))
+    messages = [os.strerror(error_number), *_SQLITE_ERRORS[error_number]]
+    has_message = any(message in last_line for message in messages)
     return exit_code == 1 and has_message and not has_started(log_text)
 
 

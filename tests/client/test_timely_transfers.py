@@ -109,3 +109,17 @@ async def test_upload_on_a_slow_node_without_the_log_is_compared_with_another(mo
     estimate_end_s, upload._estimate_end_s = upload._estimate_end_s, probe_repeatedly
     assert await asyncio.wait_for(upload.obtain_receipt(), 30) == "receipt"
     assert counts == {"cut": 1, "other": 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its mean rate predicts a late end")
+async def test_upload_that_a_comparison_has_slowed_ranks_before_a_later_one():
+    async def send_request(name, *arguments):
+        return UploadState(3 if name == "cut" else 1, is_active=True, is_connected=name != "cut")
+
+    message = Signed(Reveal(1, "0" * 64, len(DATA), "0" * 64), "0" * 64, "0" * 128)
+    transport, now_s = SimpleNamespace(send_request=send_request), time.monotonic()
+    upload = RevealUpload(transport, message, DATA, ["other", "cut"], now_s, now_s + 350)
+    # Alone, each byte takes 100 s. Both transfers have shared the uplink for the last 200 s.
+    first_end_s = await upload._estimate_end_s(storage_reveals._Transfer("cut", now_s - 400))
+    second_end_s = await upload._estimate_end_s(storage_reveals._Transfer("other", now_s - 200))
+    assert first_end_s < second_end_s

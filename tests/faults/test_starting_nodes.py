@@ -17,6 +17,8 @@ EIO_LINE = "OSError: [Errno 5] Input/output error: 'lock'\n"
     ("exit_code", "log_text", "is_expected"),
     [
         (1, EIO_LINE, True),
+        (1, "coordinator.db: disk I/O error\n", True),
+        (1, "coordinator.db: database or disk is full\n", False),
         (-11, EIO_LINE, False),
         (1, EIO_LINE + "KeyError: 'lock'\n", False),
         (1, "self-test passed\n" + EIO_LINE, False),

@@ -98,7 +98,12 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     ] = ()
 
     replays_per_validator: Annotated[
-        int, describe_setting("Shards that a validator replays per round, at most.", 1, 10_000)
+        int,
+        describe_setting(
+            "Shards that a validator replays per round. In-round audits add up to twice as many.",
+            1,
+            10_000,
+        ),
     ] = 8
     first_audit_size: Annotated[
         int, describe_setting("Matching replays for a key that has no held pay to lose.", 1, 64)
