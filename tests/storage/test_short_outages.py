@@ -188,21 +188,8 @@ async def test_late_retry_does_not_replace_a_timely_reveal_that_is_unread(tmp_pa
         assert status.extension_ms == 0
 
 
-@pytest.mark.parametrize(
-    "is_duplicate_late",
-    [
-        False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the late bytes are read first"
-            ),
-        ),
-    ],
-)
-async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(
-    tmp_path, is_duplicate_late
-):
+@pytest.mark.parametrize("late_bytes", ["none", "duplicate", "missing"])
+async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(tmp_path, late_bytes):
     async with run_cluster(tmp_path, storage_count=1, value_count=10_000) as cluster:
         reader, writer = await cluster.connect_to_node(NODE)
         (submission,) = await cluster.open_reveal_window(
@@ -213,16 +200,17 @@ async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(
         await cluster.wait_for_deadline(-2000)
         cluster.processes.pause_node(NODE)
         prefix_writer.write(rest[:1000])
-        writer.write(cluster.encode_upload_head(path, submission.reveal, len(rest)) + rest)
+        body = rest[:1000] + bytes(1000) + rest[2000:] if late_bytes == "missing" else rest
+        writer.write(cluster.encode_upload_head(path, submission.reveal, len(rest)) + body)
         await cluster.wait_for_deadline(100)
-        if is_duplicate_late:
+        if late_bytes != "none":
             prefix_writer.write(rest[1000:2000])
         await cluster.wait_for_deadline(300)
         cluster.processes.resume_node(NODE)
         response = await read_raw_response(reader)
         writer.close()
         prefix_writer.close()
-        assert "signature" in response
+        assert ("signature" in response) is (late_bytes != "missing")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the close is the last arrival")

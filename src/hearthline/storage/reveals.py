@@ -163,8 +163,6 @@ class RevealReceiver:
                 self._drop_upload(upload, "the coordinators need no upload; retry for the result")
 
         upload = self._open_upload(message, offset)
-        # A pipelined request can resume the upload with bytes that arrived before earlier ones.
-        prefix_arrival_ms = upload.arrival_ms
         request[SERVER_TIMING] = upload.stages_ms
         precheck.add_done_callback(drop_if_decided)
         self._unchecked_limit.record_bytes(precheck, upload.file.size)
@@ -173,12 +171,15 @@ class RevealReceiver:
         try:
             body = self._ingress.read_reveal(request, upload.key, message.body.size - offset)
             async with contextlib.aclosing(body) as chunks:
-                await upload.receive_body(chunks, offset, reserve_bytes, get_arrival_ms)
+                prefix_arrival_ms = await upload.receive_body(
+                    chunks, offset, reserve_bytes, get_arrival_ms
+                )
         except RefusedError as error:
             if upload.file.has_failed or not error.code.is_retryable:
                 self._drop_upload(upload, error.refusal.message)
             self._keep_for_resumption(upload, precheck)
             raise
+        # A pipelined request can resume the upload with bytes that arrived before earlier ones.
         arrival_ms = max(prefix_arrival_ms, get_arrival_ms())
         self._heartbeats.unlogged_arrivals_ms[upload.key] = arrival_ms
         upload.finish_stage("body")
