@@ -188,7 +188,20 @@ async def test_late_retry_does_not_replace_a_timely_reveal_that_is_unread(tmp_pa
         assert status.extension_ms == 0
 
 
-@pytest.mark.parametrize("late_bytes", ["none", "duplicate", "missing"])
+@pytest.mark.parametrize(
+    "late_bytes",
+    [
+        "none",
+        "duplicate",
+        "missing",
+        pytest.param(
+            "all",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="the resumption is never read"
+            ),
+        ),
+    ],
+)
 async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(tmp_path, late_bytes):
     async with run_cluster(tmp_path, storage_count=1, value_count=10_000) as cluster:
         reader, writer = await cluster.connect_to_node(NODE)
@@ -204,7 +217,7 @@ async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(tmp_pat
         writer.write(cluster.encode_upload_head(path, submission.reveal, len(rest)) + body)
         await cluster.wait_for_deadline(100)
         if late_bytes != "none":
-            prefix_writer.write(rest[1000:2000])
+            prefix_writer.write(rest[1000 : None if late_bytes == "all" else 2000])
         await cluster.wait_for_deadline(300)
         cluster.processes.resume_node(NODE)
         response = await read_raw_response(reader)
