@@ -44,3 +44,4 @@
   One had 3.7 times the reference updates' median divergence, which a higher limit could not tell from poison. With 90% Cyrillic, a study had 8 `harmful` and 7 `no_gain`
   of 420, and slices of either segment gave 1-2% `harmful`. If all segments are small, the order is random as before.
 - **Tests:** `tests/protocol/test_batch_usage.py`. Expected to fail: `tests/protocol/test_open_data_bugs.py`
+- **Limit:** A tester showed that two small segments can be due in one round, so that one supplies a score batch. None of 150 honest updates earned zero then.
