@@ -23,6 +23,9 @@ CPU milliseconds on a shared machine. Another machine needed 1.4 to 1.7 times as
 Loopback rates alone predicted under half of the storage cores that `tenth-storm.toml` used on real machines. `NETWORK_CPU_FACTOR`, the memory
 of each process, the coordinators' load and the time after the deadline are fitted to that one run.
 
+A model pass: `measure_sequence_time_s` on four layers of the 1.3B model (219 M weights, rank 22, 128 tokens) gave 2.53, 2.56 and 3.04 s per
+gradient on one core of a shared machine. That is 9e-11 s per token and weight, or 44 GFLOP/s. Attention makes long sequences dearer, which the plan ignores.
+
 ## The launch
 
 | Storage machines with 16 cores, 25 Gbit/s and disks that sync 1 GB/s | For the disks | For the links |

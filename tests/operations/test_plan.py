@@ -4,6 +4,7 @@ import pytest
 from devtools.simulation import world
 from hearthline.operations.plan import compute_plan
 from hearthline.operations.plan_loads import Deployment, compute_backlog_s
+from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 from tests.support.operations import invoke_command, invoke_json
@@ -139,3 +140,30 @@ def test_vesting_waits_match_a_simulated_pool():
 
 def test_plan_states_its_measured_error():
     assert "errors of -30% to +26%" in " ".join(invoke_command("plan").stdout.split())
+
+
+@pytest.mark.parametrize(("validator_count", "options"), [(3, []), (20, ["--set=max_workers=200"])])
+def test_plan_states_the_pay_that_init_sets_and_prints(tmp_path, validator_count, options):
+    options = [*options, "--validators", validator_count, "--set=shard_sequence_count=32"]
+    options += ["--sequence-length=64", "--batch-sequence-count=16"]
+    output = invoke_command("init", tmp_path / "pool", "--model=tiny", *options).stdout
+    parameters = PoolDirectory(tmp_path / "pool").config.parameters
+    plan = invoke_json("plan", "--workers=50", "--update-mb=0.07", *options)
+    percent, reward = parameters.validator_percent, parameters.round_reward
+    assert plan["max_reward_per_validator"] == reward * percent // 100 // validator_count
+    assert plan["reward_per_worker"] == reward * (100 - percent) // 100 // 50
+    assert f"Validators' share {percent}%" in " ".join(output.split())
+
+
+def test_worker_cores_follow_the_model_the_shard_and_the_window():
+    def count_cores(billions=1.3, shard_size=256, window_ms=420_000):
+        options = [f"--set=shard_sequence_count={shard_size}", f"--model-billions={billions}"]
+        plan = invoke_json("plan", *options, f"--set=commit_window_ms={window_ms}")
+        return plan["roles"]["worker"]["peak_core_count"]
+
+    # Training costs 4 FLOP per token and weight, and the fastest measured core did 215 GFLOP/s.
+    assert count_cores() > 4 * 256 * 128 * 1.3e9 / 215e9 / 420 > 1
+    assert count_cores(billions=2.6) == pytest.approx(2 * count_cores())
+    assert count_cores(shard_size=128) == pytest.approx(count_cores() / 2)
+    assert count_cores(window_ms=840_000) == pytest.approx(count_cores() / 2)
+    assert count_cores(billions=0.001) == 1

@@ -82,4 +82,7 @@ def describe_forecast(forecast: "Forecast") -> str:
     """Return `forecast` as a round count and a duration."""
     units = (("days", 86_400), ("hours", 3600), ("minutes", 60))
     unit, unit_s = next((unit for unit in units if forecast.remaining_s >= unit[1]), units[-1])
-    return f"{forecast.remaining_round_count:,} rounds ({forecast.remaining_s / unit_s:.1f} {unit})"
+    duration = f"{forecast.remaining_s / unit_s:.1f} {unit}"
+    basis = f"{duration} at {forecast.round_s:,.1f} s per round"
+    basis = basis if forecast.is_measured else f"at least {duration}"
+    return f"{forecast.remaining_round_count:,} rounds ({basis})"

@@ -107,6 +107,7 @@ def initialize_pool(
 
     from hearthline.model.corpus.options import CorpusOptions, DataReport
     from hearthline.operations.init import create_pool
+    from hearthline.pool.config_editing import list_assigned_names
 
     overrides = {
         "rank": rank,
@@ -132,9 +133,7 @@ def initialize_pool(
         corpus_options=CorpusOptions(
             **data_options.collect_overrides(fields, answer_field, text_unit, held_out_percent)
         ),
-        fixed_parameters=[
-            item.partition("=")[0].strip().rpartition(".")[2] for item in assignments or ()
-        ],
+        fixed_parameters=list_assigned_names(assignments or ()),
         data_report=report,
         chat_template=data_options.read_chat_template(chat_template),
         report_progress=data_options.print_progress,
@@ -198,13 +197,24 @@ def _build_config(
         raise typer.BadParameter(str(error)) from error
 
 
-def _describe_pay(parameters: "Parameters") -> str:
+def _describe_pay(parameters: "Parameters") -> dict[str, str]:
+    from hearthline.protocol.scoring.rewards import compute_reward_pools
+
     count, budget = parameters.full_reward_worker_count, parameters.total_budget
-    return (
-        f"up to {parameters.round_reward:,} per round, reached "
-        f"{f'with {count:,} workers' if count else 'at capacity'}; "
-        f"total_budget is {f'{budget:,}' if budget else 'unlimited'}"
-    )
+    worker_reward, validator_reward = compute_reward_pools(parameters, parameters.round_reward)
+    return {
+        "Pay": (
+            f"up to {parameters.round_reward:,} per round; "
+            f"total_budget is {f'{budget:,}' if budget else 'unlimited'}"
+        ),
+        "Workers' share": (
+            f"{100 - parameters.validator_percent}%: up to {worker_reward:,}, reached "
+            + (f"with {count:,} workers" if count else "at capacity")
+        ),
+        "Validators' share": (
+            f"{parameters.validator_percent}% (validator_percent): up to {validator_reward:,}"
+        ),
+    }
 
 
 def _print_summary(pool: "PoolDirectory", report: "DataReport", as_json: bool) -> None:
@@ -221,6 +231,7 @@ def _print_summary(pool: "PoolDirectory", report: "DataReport", as_json: bool) -
     if as_json:
         summary = {"pool_id": pool.pool_id, "model": spec.name, "forecast": forecast}
         summary |= {"training_token_count": token_count, "update_size": update_size}
+        summary |= {"validator_percent": state.parameters.validator_percent}
         print_json(summary | {"urls": pool.config.coordinator_urls, "data": report})
         return
     print_fields(
@@ -236,7 +247,7 @@ def _print_summary(pool: "PoolDirectory", report: "DataReport", as_json: bool) -
             "Update size": f"{update_size / 1e6:.2f} MB",
             "Training tokens": token_count,
             "Held-out data": data_options.describe_forecast(forecast),
-            "Pay": _describe_pay(state.parameters),
+            **_describe_pay(state.parameters),
             "Configuration": pool.config_path,
             "URL": ",".join(pool.config.coordinator_urls),
             "Start here": f"hearthline up {shlex.quote(str(pool.path))}",

@@ -58,16 +58,11 @@ def plan_deployment(
 
     Exits with 1 if the given hardware cannot carry the load.
     """
-    from hearthline.operations.pay_defaults import (
-        fit_evaluation_budget,
-        fit_full_reward_count,
-        fit_replay_count,
-        fit_validator_percent,
-    )
+    from hearthline.operations.pay_defaults import fit_pay_defaults
     from hearthline.operations.plan import compute_plan, estimate_shard_size
     from hearthline.operations.plan_loads import Deployment
     from hearthline.operations.risk import fit_committee_size
-    from hearthline.pool.config_editing import override_parameters
+    from hearthline.pool.config_editing import list_assigned_names, override_parameters
     from hearthline.protocol.parameters import Parameters
 
     defaults = Parameters()
@@ -96,16 +91,14 @@ def plan_deployment(
         sequence_length=sequence_length,
         batch_sequence_count=batch_sequence_count,
     )
-    shard_size = estimate_shard_size(
-        deployment.spec, override_parameters(parameters, assignments or [])
+    parameters = override_parameters(parameters, assignments or [])
+    fixed_names = list_assigned_names(assignments or [])
+    if "shard_sequence_count" not in fixed_names:
+        shard_size = estimate_shard_size(deployment.spec, parameters)
+        parameters = override_parameters(parameters, [f"shard_sequence_count={shard_size}"])
+    parameters = fit_pay_defaults(
+        deployment.spec, parameters, validators, parameters.evaluation_time_ms, fixed_names
     )
-    assignments = [f"shard_sequence_count={shard_size}", *(assignments or [])]
-    parameters = fit_evaluation_budget(deployment.spec, parameters, validators)
-    chosen = override_parameters(parameters, assignments)
-    parameters = fit_replay_count(chosen, batch_sequence_count, chosen.evaluation_time_ms)
-    parameters = fit_full_reward_count(parameters, validators)
-    parameters = fit_validator_percent(deployment.spec, parameters, validators, workers)
-    parameters = override_parameters(parameters, assignments)
     plan = compute_plan(replace(deployment, parameters=parameters))
     if as_json:
         print_json(plan)
@@ -132,6 +125,10 @@ def _print_machines(plan: "Plan") -> None:
     ]
     columns = ("Role", "Machines", "Cores", "Memory", "Disk", "+ per day", "Mbit/s")
     print_table(columns, rows, "Peak load of each machine, without spares")
+
+
+def _describe_speed(core_count: float) -> str:
+    return f"{math.ceil(core_count):,} CPU core(s), or an accelerator that is as fast"
 
 
 def _print_details(plan: "Plan", parameters: "Parameters") -> None:
@@ -172,6 +169,16 @@ def _print_details(plan: "Plan", parameters: "Parameters") -> None:
                 f"{plan.evaluations_per_validator:.1f} evaluations, with audits of "
                 f"{plan.shard_sequence_count:,}-sequence shards"
             ),
+            "Worker training": (
+                f"{plan.shard_sequence_count:,} sequences per round: "
+                f"{_describe_speed(plan.roles['worker'].peak_core_count)}. "
+                "A slower worker trains and earns part of a shard"
+            ),
+            "Validator model passes": (
+                f"one evaluation in {parameters.evaluation_time_ms / 1000:g} s: "
+                f"{_describe_speed(plan.validator_model_core_count)}. "
+                "The table counts that device as one core"
+            ),
             "Validator download": (
                 f"{decimal(plan.bytes_per_validator)} per round, for sums and "
                 f"{plan.updates_per_validator:,} "
@@ -190,7 +197,9 @@ def _print_details(plan: "Plan", parameters: "Parameters") -> None:
             ),
             "Pay per validator": (
                 f"up to {plan.max_reward_per_validator:,} per round, "
-                f"with validator_percent {parameters.validator_percent}"
+                f"with validator_percent {plan.validator_percent}, which `init` fits to "
+                f"full_reward_worker_count ({parameters.full_reward_worker_count:,}) workers, "
+                "or to --set max_workers=N"
             ),
             "A newcomer's pay vests": f"after about {format_rounds(plan.newcomer_vesting_rounds)}",
             "Later pay vests": f"about every {format_rounds(plan.vesting_interval_rounds)}",

@@ -209,6 +209,11 @@ class CoordinatorClient(StatusClient):
         """Return the parameters with which the next round will open."""
         return await self.send_request("/v1/parameters", Parameters)
 
+    async def get_round_overhead_ms(self) -> int | None:
+        """Return by how much the latest trained rounds exceeded their windows, if there are any."""
+        decoder: msgspec.json.Decoder[int | None] = create_decoder(int | None)
+        return await self._transport.send_request(Request("/v1/round-overhead"), decoder.decode)
+
     async def get_segments(self) -> list[DataSegment]:
         """Return the data segments with which the next round will open."""
         return await self.send_request("/v1/segments", list[DataSegment])

@@ -20,6 +20,7 @@ from hearthline.coordinator import (
     ledger_api,
     pool_api,
     round_api,
+    round_lengths,
     submission_api,
 )
 from hearthline.coordinator.changes import read_snapshot
@@ -54,6 +55,7 @@ ENDPOINTS = [
     *submission_api.ENDPOINTS,
     *pool_api.ENDPOINTS,
     *round_api.ENDPOINTS,
+    *round_lengths.ENDPOINTS,
     *ledger_api.ENDPOINTS,
     *alerts.ENDPOINTS,
     *dashboard_api.ENDPOINTS,

@@ -31,10 +31,12 @@ from hearthline.timing import REQUEST_TIMEOUT_S
 
 
 class Forecast(msgspec.Struct, frozen=True):
-    """How long the unused held-out data lasts if rounds take exactly their two windows."""
+    """How long the unused held-out data lasts."""
 
     remaining_round_count: int
     remaining_s: int
+    round_s: float
+    is_measured: bool  # False: `round_s` is only the two windows, and so a lower bound
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -65,14 +67,19 @@ class StorageReport(msgspec.Struct, frozen=True):
 
 async def fetch_forecast(connection: PoolClients) -> Forecast:
     """Return when the pool's held-out data runs out."""
-    round_count = (await connection.coordinator.get_status()).remaining_round_count
-    return compute_forecast(round_count, await connection.coordinator.get_parameters())
+    client = connection.coordinator
+    round_count = (await client.get_status()).remaining_round_count
+    overhead_ms = await client.get_round_overhead_ms()
+    return compute_forecast(round_count, await client.get_parameters(), overhead_ms)
 
 
-def compute_forecast(round_count: int, parameters: Parameters) -> Forecast:
-    """Return the forecast for held-out data that serves `round_count` more rounds."""
-    round_ms = parameters.commit_window_ms + parameters.reveal_window_ms
-    return Forecast(round_count, round_count * round_ms // 1000)
+def compute_forecast(
+    round_count: int, parameters: Parameters, overhead_ms: int | None = None
+) -> Forecast:
+    """Return the forecast for `round_count` rounds that exceed their windows by `overhead_ms`."""
+    round_ms = parameters.commit_window_ms + parameters.reveal_window_ms + (overhead_ms or 0)
+    remaining_s = round_count * round_ms // 1000
+    return Forecast(round_count, remaining_s, round_ms / 1000, overhead_ms is not None)
 
 
 async def set_paused(connection: PoolClients, is_paused: bool, *, wait: bool = False) -> Status:

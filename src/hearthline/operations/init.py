@@ -18,13 +18,7 @@ from hearthline.model.corpus.tokenizer import CorpusTokenizer
 from hearthline.model.presets import ModelOptions, get_default_options
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.base_model import count_parameters, locate_model, store_base_files
-from hearthline.operations.pay_defaults import (
-    fit_evaluation_budget,
-    fit_full_reward_count,
-    fit_replay_count,
-    fit_small_pool_replays,
-    fit_validator_percent,
-)
+from hearthline.operations.pay_defaults import fit_pay_defaults
 from hearthline.operations.progress import ProgressReporter, format_duration
 from hearthline.operations.risk import fit_committee_size
 from hearthline.pool import directory as layout
@@ -101,8 +95,6 @@ def create_pool(
             parameters = fit_committee_size(parameters, len(set(validators)))
         if "quorum_size" not in fixed_names:
             parameters = fit_quorum_size(parameters, len(set(validators)), report_progress)
-        if "full_reward_worker_count" not in fixed_names:
-            parameters = fit_full_reward_count(parameters, len(set(validators)))
 
         report_progress(f"Loading model {model}")
         name, model_directory = locate_model(model, revision)
@@ -289,22 +281,11 @@ class _GenesisBuilder:
             self._report_progress,
         )
         parameters = replace(parameters, commit_window_ms=window_ms)
-        if "evaluation_budget" not in fixed_names:
-            parameters = fit_evaluation_budget(result.spec, parameters, len(set(validators)))
-        if options.shard_sequence_count is None and "replays_per_validator" not in fixed_names:
-            parameters = fit_replay_count(
-                parameters, result.spec.batch_sequence_count, result.evaluation_time_ms
-            )
-        if "replays_per_validator" not in fixed_names:
-            parameters = fit_small_pool_replays(parameters, len(set(validators)))
-        if "validator_percent" not in fixed_names:
-            worker_count = parameters.full_reward_worker_count
-            if "max_workers" in fixed_names or not worker_count:
-                worker_count = parameters.max_workers
-            validator_count = max(1, len(set(validators)))
-            parameters = fit_validator_percent(
-                result.spec, parameters, validator_count, worker_count
-            )
+        if options.shard_sequence_count is not None:
+            fixed_names = {*fixed_names, "shard_sequence_count"}
+        parameters = fit_pay_defaults(
+            result.spec, parameters, len(set(validators)), result.evaluation_time_ms, fixed_names
+        )
         genesis = Genesis(
             pool_key=get_public_key(derive_signing_key(self._secret)),
             model=result.spec,

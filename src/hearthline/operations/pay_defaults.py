@@ -1,5 +1,7 @@
 """The defaults for audits and pay that follow from a pool's shards and validators."""
 
+from collections.abc import Collection
+
 from msgspec.structs import replace
 
 from hearthline.protocol.committees.audits import (
@@ -17,6 +19,33 @@ MAX_BUSY_PERCENT = 80  # of a round, for a validator's scoring and audits togeth
 SMALL_POOL_WORKER_COUNT = 12
 MIN_WORKERS_PER_VALIDATOR = 60  # that a pool admits: 50, even if a sixth of them are absent
 MAX_SCORING_EVALUATION_COUNT = 64  # per round, with votes, disputes and backups
+
+
+def fit_pay_defaults(
+    spec: ModelSpec,
+    parameters: Parameters,
+    validator_count: int,
+    evaluation_time_ms: int,
+    fixed_names: Collection[str],
+) -> Parameters:
+    """Return the audit and pay parameters of a new pool, and keep those in `fixed_names`.
+
+    `init` and `plan` both call this, so they agree.
+    """
+    if "full_reward_worker_count" not in fixed_names:
+        parameters = fit_full_reward_count(parameters, validator_count)
+    if "evaluation_budget" not in fixed_names:
+        parameters = fit_evaluation_budget(spec, parameters, validator_count)
+    if "replays_per_validator" not in fixed_names:
+        if "shard_sequence_count" not in fixed_names:
+            parameters = fit_replay_count(parameters, spec.batch_sequence_count, evaluation_time_ms)
+        parameters = fit_small_pool_replays(parameters, validator_count)
+    if "validator_percent" not in fixed_names:
+        worker_count = parameters.full_reward_worker_count
+        if "max_workers" in fixed_names or not worker_count:
+            worker_count = parameters.max_workers
+        parameters = fit_validator_percent(spec, parameters, max(1, validator_count), worker_count)
+    return parameters
 
 
 def fit_evaluation_budget(

@@ -61,8 +61,10 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     round_s: float
     finalization_s: float  # the part of `round_s` after the reveal deadline
     busy_s_per_validator: float
+    validator_model_core_count: float  # as fast as a device with `evaluation_time_ms`
     reward_per_worker: int  # for a typical update
     max_reward_per_validator: int
+    validator_percent: int
     vesting_interval_rounds: int  # between the audits of a key that has vested before
     exceeded_limits: list[str]
 
@@ -157,6 +159,10 @@ def compute_plan(deployment: Deployment) -> Plan:
         round_s=round_s,
         finalization_s=finalization_s,
         busy_s_per_validator=busy_s,
+        validator_model_core_count=deployment.count_model_cores(
+            spec.batch_token_count, parameters.evaluation_time_ms
+        ),
+        validator_percent=parameters.validator_percent,
         reward_per_worker=worker_reward // paid_count,
         max_reward_per_validator=validator_reward // count,
         vesting_interval_rounds=count_vesting_rounds(parameters.audit_size),

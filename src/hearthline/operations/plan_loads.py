@@ -7,12 +7,17 @@ import msgspec
 
 from hearthline.operations import plan_rates as rates
 from hearthline.protocol.arithmetic.previews import compute_preview_size, has_previews
-from hearthline.protocol.committees.costs import compute_read_size, compute_updates_per_validator
+from hearthline.protocol.committees.costs import (
+    compute_read_size,
+    compute_updates_per_validator,
+    count_replay_tokens,
+)
 from hearthline.protocol.committees.precomputation import MAX_PRECOMPUTED_SIZE
 from hearthline.protocol.genesis import ModelSpec, TensorSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.declarations import build_row_gradient_dtype
 from hearthline.protocol.scoring.rules import EvidencePlan
+from hearthline.protocol.training.procedure import TRAINING_SHARE
 from hearthline.validator.buffers import MEMORY_LIMIT
 
 BURST_SHARE = 0.7  # of reveals, in the last quarter of the window, at a linearly rising rate
@@ -61,6 +66,11 @@ class Deployment(msgspec.Struct, frozen=True, kw_only=True):
     def has_previews(self) -> bool:
         """Whether committees read previews instead of whole updates."""
         return has_previews(self.parameters, self.spec.value_count)
+
+    def count_model_cores(self, token_count: int, duration_ms: float) -> float:
+        """Return the CPU cores that pass `token_count` tokens through the model in that time."""
+        cpu_s = token_count * self.model_parameter_count * rates.CPU_S_PER_TOKEN_AND_PARAMETER
+        return 1000 * cpu_s / duration_ms
 
 
 class RolePlan(msgspec.Struct, frozen=True, kw_only=True):
@@ -271,13 +281,15 @@ def plan_coordinators(
 
 
 def plan_workers(deployment: Deployment) -> RolePlan:
-    """Return what a worker needs to train on one core, and to upload within the burst."""
-    weight_count = deployment.model_parameter_count
+    """Return what a worker needs to train a whole shard, and to upload within the burst."""
+    weight_count, parameters = deployment.model_parameter_count, deployment.parameters
+    token_count = count_replay_tokens(deployment.spec, parameters.training.shard_sequence_count)
+    training_ms = TRAINING_SHARE * parameters.commit_window_ms
     memory = rates.MODEL_PROCESS_MEMORY + weight_count * rates.WORKER_MEMORY_PER_PARAMETER
     return RolePlan(
         machine_count=deployment.worker_count,
-        peak_core_count=1,
+        peak_core_count=max(1, deployment.count_model_cores(token_count, training_ms)),
         memory_bytes=round(memory),
         disk_bytes=round(weight_count * rates.DISK_BYTES_PER_PARAMETER),
-        peak_bytes_per_s=deployment.update_size * 4000 // deployment.parameters.reveal_window_ms,
+        peak_bytes_per_s=deployment.update_size * 4000 // parameters.reveal_window_ms,
     )

@@ -18,6 +18,9 @@ WORKER_MEMORY_PER_PARAMETER = 8.3
 VALIDATOR_MEMORY_PER_PARAMETER = 9.6
 DISK_BYTES_PER_PARAMETER = 2.15
 
+# A gradient of four such layers on one core, counted as three passes (journal/hardware-plan.md)
+CPU_S_PER_TOKEN_AND_PARAMETER = 3e-11
+
 # hearthline bench with tenth-storm.toml and large-updates.toml, in two sites 80 ms apart
 BUSIEST_NODE_FACTOR = 1.25  # the load of the busiest storage node, relative to the mean
 NETWORK_CPU_FACTOR = 1.9  # the CPU time of storage nodes there, relative to loopback

@@ -105,6 +105,11 @@ def override_parameters(parameters: Parameters, assignments: Iterable[str]) -> P
     return convert_table(values, Parameters, "invalid parameter")
 
 
+def list_assigned_names(assignments: Iterable[str]) -> list[str]:
+    """Return the parameter names in `assignments`, without their tables."""
+    return [item.partition("=")[0].strip().rpartition(".")[2] for item in assignments]
+
+
 def _read_document(path: Path) -> Any:
     read_config(path)
     return tomlkit.parse(path.read_text(encoding="utf-8-sig"))

@@ -1,0 +1,26 @@
+"""`pool forecast` on a pool whose rounds outlast their windows."""
+
+import asyncio
+
+from tests.support.operations import invoke_json
+
+
+async def test_forecast_adds_the_measured_overhead_to_the_current_windows(cluster):
+    async def fetch_forecast():
+        return await asyncio.to_thread(invoke_json, "pool", "forecast", cluster.pool.path)
+
+    assert not (await fetch_forecast())["is_measured"]
+    submissions, _ = await cluster.commit_round(5)
+    await cluster.client.append_entries([item.build_entry() for item in submissions])
+    await asyncio.sleep(1)  # the round outlasts its reveal window of 1 ms
+    record = await cluster.client.get_record((await cluster.finish_round()).round_number)
+    timeline_ms, parameters = record.diagnostics.timeline_ms, record.body.opening.parameters
+    round_ms = timeline_ms["final"] - timeline_ms["opened"]
+    await asyncio.sleep(1.5)  # neither a pause nor a round without updates counts
+    await cluster.run_round(0)
+    await cluster.change_parameters(commit_window_ms=parameters.commit_window_ms + 60_000)
+    forecast = await fetch_forecast()
+    assert forecast["is_measured"]
+    assert (
+        forecast["remaining_s"] == forecast["remaining_round_count"] * (round_ms + 60_000) // 1000
+    )
