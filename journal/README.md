@@ -25,6 +25,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [The independent check of protocol version 3](independent-check-3.md)
 - [Reveals that begin in the last seconds](last-second-reveals.md)
 - [A stopped validator in a small pool](offline-validators.md)
+- [What validators say outside a round](validator-heartbeats.md)
 - [Inputs and environments that differ from the fixtures](operator-inputs.md)
 - [Pay for partial shards](partial-shards.md)
 - [Version 3 under peak load](peak-load-3.md)

@@ -12,6 +12,7 @@ from playwright.async_api import async_playwright, expect
 from yarl import URL
 
 from hearthline.client.accounts import fetch_optional
+from hearthline.client.wire import ModelLoss
 from hearthline.protocol import entries
 from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.records import LeafView, TreeView
@@ -21,6 +22,7 @@ from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.messages import PayoutAddress
 from hearthline.protocol.scoring.measurements import ScoringConfig
 from tests.coordinator.test_settlements import set_addresses, settle_rewards
+from tests.coordinator.test_validator_heartbeats import send_heartbeat
 from tests.support import synthetic_pool
 from tests.support.synthetic_pool import derive_key, run_scripted_validator, wait_for_status
 
@@ -90,6 +92,10 @@ async def test_dashboard_follows_a_round_and_an_outage(cluster, page):
     await expect(page.locator("#loss-values")).to_contain_text(
         f"{header.evaluation_loss / 1e9:.4f}"
     )
+    await expect(page.locator("#loss-values")).to_contain_text("Latest model: not yet measured")
+    for key in cluster.validator_keys:
+        await send_heartbeat(cluster, key, loss=ModelLoss(header.model.digest, 1_234_500_000))
+    await expect(page.locator("#loss-values")).to_contain_text("Latest model: 1.2345")
     await expect(page.locator("#tree")).to_contain_text("Bundle sums")
     await page.set_viewport_size({"width": 375, "height": 700})
     assert await page.evaluate("document.documentElement.scrollWidth") == 375

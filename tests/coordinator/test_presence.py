@@ -40,7 +40,7 @@ async def test_validator_that_only_another_coordinator_serves_is_not_offline(tmp
         client.replace_urls([cluster.urls[follower]])
         tasks = [group.create_task(poll_feed(client, remote))]
         client = cluster.create_client(follower)
-        while not await client.send_request("/internal/v1/connected-validators", list):
+        while not (await client.send_request("/internal/v1/validator-states", dict))["connected"]:
             await asyncio.sleep(0.1)
         for key in others:
             client = CoordinatorClient(cluster.urls.values(), role="validator")

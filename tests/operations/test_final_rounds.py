@@ -17,6 +17,7 @@ from devtools.verification import verify_rounds
 from hearthline.cli.output import ExitCode
 from hearthline.client.assets import AssetCache, link_base_files
 from hearthline.local.pool import LocalPool
+from hearthline.model.network import Network, compute_merged_loss
 from hearthline.operations.recomputation import recompute_outputs
 from hearthline.operations.settlement import escape_cell
 from hearthline.operations.verify import RoundVerifier
@@ -26,6 +27,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import Settlement, is_payment_valid
 from tests.protocol.test_evidence import change_value
 from tests.support.fixtures import extract_fixture
+from tests.support.liveness import wait_until
 from tests.support.operations import (
     call_pool,
     invoke_command,
@@ -89,12 +91,27 @@ def test_status_shows_the_budget_and_why_training_stopped(trained):
 
 def test_status_shows_the_loss_on_the_evaluation_set_and_probes_storage(trained):
     output = invoke_command("status", trained.url).stdout
-    loss, number = re.search(r"Evaluation loss +([\d.]+) before round (\d+)", output).groups()
+    loss, number = re.search(r"it was ([\d.]+) before round (\d+)", output).groups()
     header = call_pool(
         trained.pool, lambda connection: connection.coordinator.get_header(int(number))
     )
     assert loss == f"{header.evaluation_loss / 1e9:.4f}"
     assert invoke_json("status", trained.url)["storage"]["storage-0"] == "healthy"
+
+
+def test_status_shows_the_loss_of_the_latest_model_although_no_round_follows(trained):
+    async def compute_loss(connection):
+        genesis, status = trained.pool.genesis, await connection.coordinator.get_status()
+        assert status.is_paused and status.model != trained.last.body.opening.model
+        assets = AssetCache(connection.storage, genesis, trained.pool.public_directory)
+        network = Network(genesis.model, await assets.fetch_base_directory())
+        adapter = await assets.fetch_adapter(status.model)
+        return compute_merged_loss(network, adapter, await assets.fetch_evaluation_tokens())
+
+    wait_until(lambda: invoke_json("status", trained.url)["evaluation"]["loss"])
+    output = invoke_command("status", trained.url).stdout
+    (loss,) = re.search(r"Evaluation loss +([\d.]+) for the latest model", output).groups()
+    assert float(loss) == pytest.approx(call_pool(trained.pool, compute_loss), abs=2e-4)
 
 
 def test_nodes_serve_every_metric_of_the_example_alerts_and_dashboard(trained):

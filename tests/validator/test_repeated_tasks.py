@@ -11,7 +11,7 @@ from tests.support.simulation import open_machine
 
 
 async def test_repeated_tasks_cost_no_evaluations(tmp_path):
-    context = Mock(directory=tmp_path, threads=Mock(executors=[]))
+    context = Mock(directory=tmp_path, threads=Mock(executors=[]), model_losses={})
     context.pool.genesis.model = world.SPEC
     gradients = [np.full(4, value, np.int16) for value in (1, 2)]
     context.threads.run_job = AsyncMock(side_effect=gradients)
@@ -24,3 +24,11 @@ async def test_repeated_tasks_cost_no_evaluations(tmp_path):
             assert (await round_.compute_upload(task) == gradient).all()
         assert await round_.compute_rows(EvaluationTask(first_id + 2)) == [(7,)]
     assert (context.threads.run_job.await_count, round_._compute_loss.await_count) == (2, 1)
+
+
+async def test_evaluation_task_reuses_the_loss_that_was_measured_after_finality(tmp_path):
+    opening = open_machine().get_opening()
+    context = Mock(directory=tmp_path, model_losses={opening.model.digest: 7})
+    context.pool.genesis.model, context.threads.executors = world.SPEC, []
+    assert await ValidatorRound(context, Mock(), opening).compute_rows(EvaluationTask(0)) == [(7,)]
+    context.threads.run_job.assert_not_called()

@@ -9,6 +9,7 @@ from hearthline.timing import REQUEST_TIMEOUT_S
 
 if TYPE_CHECKING:
     from hearthline.client.coordinator import CoordinatorClient
+    from hearthline.client.wire import Evaluation
     from hearthline.protocol.records import Extension, PoolInfo, RoundHeader, RoundOpening, Status
 
 _EVALUATION_ROUND_COUNT = 10
@@ -62,17 +63,20 @@ def _describe_header(header: "RoundHeader") -> str:
     return text
 
 
-def describe_evaluation(headers: "list[RoundHeader]") -> str | None:
-    """Return the first and last loss in `headers` on the fixed evaluation set."""
+def describe_evaluation(evaluation: "Evaluation", headers: "list[RoundHeader]") -> str:
+    """Return the loss of the latest model on the fixed evaluation set, and an earlier one."""
     from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
-    texts = [
+    earlier = [
         f"{header.evaluation_loss / LOSS_SCALE:.4f} before round {header.round_number}"
         for header in headers
         if header.evaluation_loss is not None
     ]
-    del texts[1:-1]
-    return " -> ".join(texts) or None
+    if evaluation.loss is None:
+        return "; it was ".join(["not yet measured for the latest model", *earlier[-1:]])
+    model = f"after round {evaluation.round_number}" if evaluation.round_number else "untrained"
+    latest = f"{evaluation.loss / LOSS_SCALE:.4f} for the latest model ({model})"
+    return "; it was ".join([latest, *earlier[:1]])
 
 
 def _describe_spending(status: "Status", total_budget: int) -> str:
@@ -100,6 +104,8 @@ class _State(NamedTuple):
     storage_health: dict[str, str]  # as seen from this machine, by node name
     total_budget: int
     warnings: list[str]
+    evaluation: "Evaluation"
+    notes: list[str]
 
 
 async def _check_shards(client: "CoordinatorClient", header: "RoundHeader") -> list[str]:
@@ -146,6 +152,8 @@ async def _fetch_state(client: "CoordinatorClient") -> _State:
         {node.name: health[node.url] for node in pool.storage_nodes},
         (await client.get_parameters()).total_budget,
         errors + (await _check_shards(client, headers[-1]) if headers else []),
+        await client.get_evaluation(),
+        [alert["message"] for alert in alerts if alert["severity"] == "info"],
     )
 
 
@@ -157,7 +165,7 @@ def show_status(
     from hearthline.protocol.scoring.rules import list_scoring_warnings
 
     state = query_pool(url, timeout_s, _fetch_state)
-    pool, status, headers, opening, health, storage_health, total_budget, warnings = state
+    pool, status, headers, opening, health, storage_health, total_budget, warnings, *_ = state
     header = headers[-1] if headers else None
     warnings += list_scoring_warnings(pool.genesis.model, opening) if opening else []
     warnings += filter(None, [status.audit_warning])
@@ -167,11 +175,13 @@ def show_status(
                 "pool_id": pool.pool_id,
                 "status": status,
                 "last_final": header,
+                "evaluation": state.evaluation,
                 "coordinators": health,
                 "storage": storage_health,
                 "total_budget": total_budget,
                 "last_half_percent": opening and opening.schedule.last_half_percent,
                 "warnings": warnings,
+                "notes": state.notes,
             }
         )
         return
@@ -188,7 +198,7 @@ def show_status(
             "Training stopped": status.stop_reason,
             "Training": opening and _describe_training(opening),
             "Last final": header and _describe_header(header),
-            "Evaluation loss": describe_evaluation(headers),
+            "Evaluation loss": describe_evaluation(state.evaluation, headers),
             "Spent": _describe_spending(status, total_budget) if pool.replay_test else None,
             "Lost in restores": ", ".join(f"rounds {a}-{b}" for a, b in status.lost_rounds) or None,
             "Held-out data": f"{status.remaining_round_count:,} rounds left",
@@ -203,3 +213,5 @@ def show_status(
     )
     for warning in warnings:
         print_note(f"warning: {warning}")
+    for note in state.notes:
+        print_note(note)

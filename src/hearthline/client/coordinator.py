@@ -18,6 +18,8 @@ from hearthline.client.wire import (
     MAX_PAGE_SIZE,
     Accepted,
     BatchPurpose,
+    Evaluation,
+    ValidatorHeartbeat,
     create_decoder,
 )
 from hearthline.compat.v1 import views
@@ -250,6 +252,14 @@ class CoordinatorClient(StatusClient):
     async def submit_reports(self, messages: list[Signed[Report]]) -> None:
         """Log a validator's reports. One for a closed or already answered task is ignored."""
         await self.send_request("/v1/reports", Accepted, messages)
+
+    async def submit_heartbeat(self, message: Signed[ValidatorHeartbeat]) -> None:
+        """Tell one coordinator the state of a staked validator."""
+        await self.send_request("/v1/validator-heartbeats", Accepted, message)
+
+    async def get_evaluation(self) -> Evaluation:
+        """Return the loss of the latest model on the evaluation set, and who measures it."""
+        return await self.send_request("/v1/evaluation", Evaluation)
 
     async def submit_payout_address(self, message: Signed[PayoutAddress]) -> None:
         """Log a payout address."""

@@ -68,6 +68,11 @@ class StatusClient:
         streams = self._transport.streams
         return streams is None or not streams.is_accepted or streams.is_connected
 
+    @property
+    def has_streams(self) -> bool:
+        """Whether the coordinators have accepted this client's streams."""
+        return self._transport.streams is not None and self._transport.streams.is_accepted
+
     def add_urls(self, urls: Iterable[str]) -> None:
         """Also use the coordinators at `urls`."""
         self._transport.add_urls(urls)
@@ -156,7 +161,7 @@ class StatusClient:
 
     def choose_wait_ms(self) -> int:
         """Return the duration of a long poll."""
-        if (streams := self._transport.streams) is not None and streams.is_accepted:
+        if self.has_streams:
             return STREAM_WAIT_MS
         return round(1000 * STALL_TIMEOUT_S)  # without keepalives, only an answer shows progress
 

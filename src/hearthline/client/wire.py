@@ -6,7 +6,7 @@ from typing import Annotated, Any, ClassVar, Generic, Literal, TypeVar
 
 import msgspec
 
-from hearthline.protocol.crypto import Signable, Signature, Signed
+from hearthline.protocol.crypto import Count, Digest, PublicKey, Signable, Signature, Signed
 from hearthline.protocol.errors import Refusal
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.messages import Commit
@@ -91,6 +91,31 @@ class Publication(Signable, frozen=True):
     header_signature: Signature | None
     opening: RoundOpening | None  # of the open round, without `validators`
     coordinator_urls: tuple[str, ...] = ()  # workers keep no connection that would show a change
+
+
+class ModelLoss(msgspec.Struct, frozen=True):
+    """The loss of a model on the evaluation set, in units of 1e-9 nats."""
+
+    model_digest: Digest
+    loss: Count
+
+
+class ValidatorHeartbeat(Signable, frozen=True):
+    """A validator's state at the pool time `time_ms`."""
+
+    domain: ClassVar[str] = "validator-heartbeat"
+    time_ms: Count
+    is_starting: bool  # it has not yet passed its self-test
+    loss: ModelLoss | None
+
+
+class Evaluation(msgspec.Struct, frozen=True):
+    """The loss of the model after round `round_number`. It is in no record."""
+
+    round_number: int
+    model_digest: Digest
+    loss: int | None  # in units of 1e-9 nats; None until a majority of `evaluators` agrees
+    evaluators: list[PublicKey]
 
 
 class WorkerResult(msgspec.Struct, frozen=True):

@@ -2,16 +2,17 @@
 
 import asyncio
 import time
-from collections.abc import Iterator
-from contextlib import suppress
+from collections.abc import Container, Iterator
 from typing import Literal
 
 import msgspec
 
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
+from hearthline.coordinator.heartbeats import ValidatorStates
 from hearthline.coordinator.monitoring import describe_failure
 from hearthline.coordinator.storage_probes import is_blob_lost
+from hearthline.coordinator.validator_api import fetch_validator_states
 from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.registry import OpenTask, TaskRegistry
@@ -28,13 +29,13 @@ ENDPOINTS = EndpointTable()
 _DELAY_TIMEOUT_COUNT = 5  # a round is delayed this many task timeouts before it is overdue
 _MIN_REMAINING_ROUND_COUNT = 10
 _MAX_NAMED_KEY_COUNT = 10
-_CONNECTED_PATH = "/internal/v1/connected-validators"
+_RESTART_ADVICE = "Have them restarted."
 
 
 class Alert(msgspec.Struct, frozen=True):
-    """An `error` stops rounds or removes redundancy; a `warning` needs attention later."""
+    """An `error` stops rounds or removes redundancy, a `warning` can wait, and `info` passes."""
 
-    severity: Literal["error", "warning"]
+    severity: Literal["error", "warning", "info"]
     message: str
 
 
@@ -44,9 +45,9 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
 
     async def encode_alerts() -> msgspec.Raw:
         machine = coordinator.replica.machine
-        errors, connected_keys, is_model_lost = await asyncio.gather(
+        errors, states, is_model_lost = await asyncio.gather(
             _list_peer_failures(coordinator),
-            fetch_connected_validators(coordinator),
+            fetch_validator_states(coordinator),
             is_blob_lost(coordinator, machine.get_status().model),
         )
         if failure := describe_failure(coordinator):
@@ -57,9 +58,13 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
                 "Restart the others, or run `hearthline pool rebuild`."
             )
         status = machine.get_status()
-        errors += _describe_disconnected_validators(coordinator, status, connected_keys)
-        alerts = [Alert("error", text) for text in (*errors, *list_errors(machine, status))]
+        errors += _describe_disconnected_validators(machine, status, states)
+        errors += list_errors(machine, status, states.starting)
+        alerts = [Alert("error", text) for text in errors]
         alerts += [Alert("warning", text) for text in _list_warnings(machine, status)]
+        if keys := sorted(states.starting):
+            text = _describe_validators(keys, len(machine.pool.stakes), "are starting")
+            alerts.append(Alert("info", f"{text} They serve once their self-test has passed."))
         return msgspec.Raw(msgspec.json.encode(alerts))
 
     # Readers share one probe of the peers per second.
@@ -86,52 +91,28 @@ async def _list_peer_failures(coordinator: Coordinator) -> list[str]:
     return [f"Coordinator {failure}." for failure in failures if failure]
 
 
-@ENDPOINTS.add_endpoint("GET", _CONNECTED_PATH, list[PublicKey])
-async def list_connected_validators(coordinator: Coordinator) -> list[PublicKey]:
-    """List the staked keys that are connected to this coordinator."""
-    return coordinator.list_connected_validators()
-
-
-async def fetch_connected_validators(coordinator: Coordinator) -> set[PublicKey]:
-    """Return the staked keys that are connected to any coordinator that answers."""
-    keys, peers = set(coordinator.list_connected_validators()), coordinator.peers
-
-    async def add_keys(name: str) -> None:
-        with suppress(RefusedError, msgspec.DecodeError):
-            body = await peers.send_request(name, _CONNECTED_PATH, LOG_TIMEOUT_S)
-            keys.update(msgspec.json.decode(body, type=list[PublicKey]))
-
-    await asyncio.gather(*map(add_keys, peers.urls))
-    return keys
-
-
 def _describe_disconnected_validators(
-    coordinator: Coordinator, status: Status, connected_keys: set[PublicKey]
+    machine: StateMachine, status: Status, states: ValidatorStates
 ) -> Iterator[str]:
-    """A validator identifies itself only once a round is open, so others count only then."""
-    machine = coordinator.replica.machine
-    opening = machine.get_opening() if status.phase is not Phase.FINAL else None
+    """A ready validator opens its streams with its first round, and sends heartbeats until then."""
+    opening = machine.get_opening()
     validators = opening.validators if opening else machine.pool.get_active_validators()
-    keys = [
-        key
-        for key in validators
-        if key not in connected_keys and (opening or key in coordinator.stream_counts)
-    ]
-    if keys:
-        yield _describe_validators(keys, len(validators), "are not connected")
+    running_keys = states.connected | states.starting | states.ready
+    if keys := [key for key in validators if key not in running_keys]:
+        text = _describe_validators(keys, len(validators), "are not connected")
+        yield f"{text} {_RESTART_ADVICE}"
     if keys and status.pending_amount and 2 * len(keys) >= len(validators):
         yield f"The audits of {status.pending_amount:,} in pending pay are waiting for validators."
 
 
 def _describe_validators(keys: list[PublicKey], total_count: int, predicate: str) -> str:
     prefixes = ", ".join(key[:8] for key in keys[:_MAX_NAMED_KEY_COUNT])
-    return (
-        f"{len(keys)} of {total_count} validators {predicate}, including {prefixes}. "
-        "Have them restarted."
-    )
+    return f"{len(keys)} of {total_count} validators {predicate}, including {prefixes}."
 
 
-def list_errors(machine: StateMachine, status: Status) -> Iterator[str]:
+def list_errors(
+    machine: StateMachine, status: Status, starting_keys: Container[PublicKey] = ()
+) -> Iterator[str]:
     """Yield what stops rounds or removes redundancy, apart from unreachable coordinators."""
     if names := ", ".join(status.down_storage_nodes):
         yield f"Storage down: {names}. Restart them, or run `hearthline pool remove-storage`."
@@ -139,8 +120,12 @@ def list_errors(machine: StateMachine, status: Status) -> Iterator[str]:
     if machine.committees and (machine.overdue_ms or 0) > -margin_ms:
         yield f"Round {status.round_number} is delayed. It is waiting for {status.waiting_for}."
         registry = machine.committees.registry
-        if status.reveal_count and (keys := _list_awaited_validators(registry, status)):
-            yield _describe_validators(keys, len(registry.keys), "have not answered")
+        keys = [
+            key for key in _list_awaited_validators(registry, status) if key not in starting_keys
+        ]
+        if status.reveal_count and keys:
+            text = _describe_validators(keys, len(registry.keys), "have not answered")
+            yield f"{text} {_RESTART_ADVICE}"
     if status.is_overdue:
         yield (
             f"Round {status.round_number} is overdue. Remove the cause, or end it unpaid with "

@@ -6,6 +6,7 @@ from collections import Counter
 from msgspec import Raw
 
 from hearthline.coordinator.concurrency import TaskCache
+from hearthline.coordinator.heartbeats import HeartbeatTable
 from hearthline.coordinator.held_out_store import HeldOutStore
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.peers import Peers
@@ -37,6 +38,7 @@ class Coordinator:
         self.tokens = TokenTable(pool, replica)
         self.stream_counts: Counter[str] = Counter()  # by key or principal
         self.poll_expiries_s: dict[PublicKey, float] = {}  # of staked keys without a stream
+        self.heartbeats = HeartbeatTable()
         self.response_cache = TaskCache[Raw](capacity=16)
         self.settlement_cache = TaskCache[bytes](capacity=4)
         self.admission_queues = {

@@ -104,7 +104,7 @@ class CoordinatorCollector(Collector):
     def _read_round_gauges(self) -> Iterator[tuple[str, str, float]]:
         if self._evaluation_loss is not None:
             loss = self._evaluation_loss / LOSS_SCALE
-            yield "evaluation_loss_nats", "Latest loss on the evaluation set.", loss
+            yield "evaluation_loss_nats", "Loss at the start of the latest measured round.", loss
         schedule = self._coordinator.replica.machine.pool.schedule
         if (percent := schedule.last_half_percent) is not None:
             yield "last_half_percent", "Learning speed that half of the workers add.", percent

@@ -22,6 +22,7 @@ from hearthline.coordinator import (
     round_api,
     round_lengths,
     submission_api,
+    validator_api,
 )
 from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.components import Coordinator
@@ -57,6 +58,7 @@ ENDPOINTS = [
     *round_api.ENDPOINTS,
     *round_lengths.ENDPOINTS,
     *ledger_api.ENDPOINTS,
+    *validator_api.ENDPOINTS,
     *alerts.ENDPOINTS,
     *dashboard_api.ENDPOINTS,
     *internal_api.ENDPOINTS,

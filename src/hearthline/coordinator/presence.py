@@ -4,8 +4,8 @@ import asyncio
 from collections.abc import Container
 from contextlib import suppress
 
-from hearthline.coordinator.alerts import fetch_connected_validators
 from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.validator_api import fetch_validator_states
 from hearthline.protocol.committees.registry import TaskRegistry
 from hearthline.protocol.entries import ValidatorsOffline
 from hearthline.protocol.errors import HearthlineError
@@ -33,7 +33,7 @@ async def log_offline_validators(coordinator: Coordinator) -> None:
         registry = replica.machine.committees.registry
         if offline := list_offline_validators(registry, coordinator.list_connected_validators()):
             # They may not have reconnected since this coordinator started, or cannot reach it.
-            connected_keys = await fetch_connected_validators(coordinator)
+            connected_keys = (await fetch_validator_states(coordinator)).connected
             offline = list_offline_validators(registry, connected_keys)
         if set(offline) != registry.offline:
             entry = ValidatorsOffline(registry.opening.round_number, tuple(offline))

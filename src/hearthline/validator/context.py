@@ -1,6 +1,6 @@
 """What a validator keeps from round to round."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
 from nacl.signing import SigningKey
@@ -8,7 +8,7 @@ from nacl.signing import SigningKey
 from hearthline.client.assets import AssetCache
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
-from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.records import PoolInfo
 from hearthline.validator.threads import ModelThreads
 
@@ -25,3 +25,4 @@ class ValidatorContext:
     storage: StorageClient
     assets: AssetCache
     threads: ModelThreads
+    model_losses: dict[Digest, int] = field(default_factory=dict)  # on the evaluation set

@@ -10,6 +10,7 @@ from pathlib import Path
 from hearthline.client.assets import AssetCache
 from hearthline.client.authentication import fetch_authentic_pool, wait_for_pool
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.failover import cancel_task
 from hearthline.client.storage import StorageClient
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.memory import keep_freed_memory
@@ -24,6 +25,7 @@ from hearthline.service.connections import raise_open_file_limit
 from hearthline.timing import MAX_RETRY_DELAY_S
 from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.context import ValidatorContext
+from hearthline.validator.heartbeats import HeartbeatSender, evaluate_models
 from hearthline.validator.preflight import run_preflight
 from hearthline.validator.round import ValidatorRound
 from hearthline.validator.threads import ModelThreads
@@ -66,21 +68,24 @@ async def run_validator(
         storage = await stack.enter_async_context(StorageClient(pool.storage_nodes, timeout_s=None))
         follower = _StatusFollower(coordinator, storage, await coordinator.get_status())
         stack.callback(follower.task.cancel)
+        sender = HeartbeatSender(coordinator, signing_key, pool.pool_id)
+        stack.callback(cancel_task, asyncio.create_task(sender.send_heartbeats()))
         assets = AssetCache(storage, pool.genesis, cache_directory)
         base_directory = await assets.fetch_base_directory()
         set_thread_count(thread_count)
         create_network = functools.partial(
             network_class, pool.genesis.model, base_directory, device=device
         )
-        threads = ModelThreads(
-            create_network(), thread_count, create_network, assets.fetch_base_directory
-        )
+        network = await asyncio.to_thread(create_network)  # the heartbeats continue meanwhile
+        threads = ModelThreads(network, thread_count, create_network, assets.fetch_base_directory)
         stack.callback(threads.close)
         context = ValidatorContext(
             pool, signing_key, key, directory, coordinator, storage, assets, threads
         )
         is_exact = await run_preflight(context)
         follower.threads = threads  # any earlier, and a sealed round would pause the replay test
+        sender.is_starting = False
+        stack.callback(cancel_task, asyncio.create_task(evaluate_models(context, sender)))
         application = create_application("validator")
         recorder = UsageRecorder(context, application[METRICS_REGISTRY])
         if listen is not None:

@@ -156,6 +156,8 @@ class ValidatorRound:
                     _logger.warning("cannot audit round %d: %s", task.round_number, error)
                     return []
             case tasks.EvaluationTask():
+                if (loss := self.context.model_losses.get(self.opening.model.digest)) is not None:
+                    return [(loss,)]
                 if self._evaluation_loss is None:
                     self._evaluation_loss = await self._compute_loss(task)
                 return [(self._evaluation_loss,)]

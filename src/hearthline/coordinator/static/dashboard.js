@@ -19,6 +19,7 @@ const TABLE_ROUND_COUNT = 10;
 
 const INITIAL_STATE = {
   pool: null, status: null, totals: null, tree: null, receivedAt: 0, opening: null, headers: [],
+  evaluation: null,
 };
 const state = { ...INITIAL_STATE, historyId: null };
 
@@ -45,10 +46,11 @@ async function refreshDashboard() {
   await renderRoute({ ...state });
 }
 
-function renderOverview({ pool, headers, tree, opening }) {
+function renderOverview({ pool, headers, evaluation, tree, opening }) {
   const overview = document.getElementById("overview");
   overview.hidden = location.hash !== "";
   if (overview.hidden) return; // a hidden chart has no width
+  renderLoss(headers, evaluation);
   renderHeaders(headers);
   renderTreePanels(tree, opening, pool.genesis.model, headers.at(-1)?.round_number);
 }
@@ -57,6 +59,11 @@ function renderOverview({ pool, headers, tree, opening }) {
 async function refreshAlerts() {
   const alerts = await fetchJson("alerts").catch(() => []);
   setContent("alerts", ...alerts.map((item) => createElement("p", { class: item.severity }, linkKeys(item.message))));
+}
+
+// This waits for the other coordinators, so it has its own loop too.
+async function refreshEvaluation() {
+  state.evaluation = await fetchJson("evaluation").catch(() => state.evaluation);
 }
 
 async function fetchNewHeaders(status) {
@@ -113,15 +120,25 @@ function renderCountdown() {
   setContent("countdown", `${duration} ${relation} the ${isCommit ? "commit" : "reveal"} deadline`);
 }
 
-function renderHeaders(headers) {
-  const measured = headers.filter((header) => header.evaluation_loss !== null);
-  const points = measured.map((header) => [header.round_number, header.evaluation_loss / LOSS_SCALE]);
-  const ends = [...new Set([measured.at(-1), measured[0]])].filter(Boolean);
-  setContent("loss-values", ends.map((header) =>
-    `${formatLoss(header.evaluation_loss)} in round ${header.round_number}`).join(", from "));
+// A header has the loss of the model that its round started from.
+function renderLoss(headers, evaluation) {
+  const losses = new Map(headers.filter((header) => header.evaluation_loss !== null)
+    .map((header) => [header.round_number - 1, header.evaluation_loss]));
+  const isMeasured = evaluation?.loss != null && evaluation.model_digest === state.status.model.digest;
+  const latestNumber = headers.at(-1)?.round_number ?? 0;
+  const earlier = [...losses].at(isMeasured ? 0 : -1);
+  if (isMeasured) losses.set(latestNumber, evaluation.loss);
+  setContent("loss-values", [
+    `Latest model: ${isMeasured ? formatLoss(evaluation.loss) : "not yet measured"}`,
+    earlier && `${formatLoss(earlier[1])} before round ${earlier[0] + 1}`,
+  ].filter(Boolean).join("; it was "));
+  const points = [...losses].map(([number, loss]) => [number, loss / LOSS_SCALE]);
   setContent("loss", points.length
     ? createLineChart(points, { title: "Loss by round", xLabel: "round" })
-    : createPlaceholder("No final round has measured the loss yet."));
+    : createPlaceholder("No validators have measured the loss yet."));
+}
+
+function renderHeaders(headers) {
   setContent(
     "rounds",
     createRoundTable(headers.slice(-TABLE_ROUND_COUNT)) || createPlaceholder("No round is final yet."),
@@ -159,3 +176,4 @@ addEventListener("hashchange", () => {
 setInterval(renderCountdown, COUNTDOWN_INTERVAL_MS);
 pollCoordinator(refreshOrShowError);
 pollCoordinator(refreshAlerts);
+pollCoordinator(refreshEvaluation);
