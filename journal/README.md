@@ -95,6 +95,7 @@ The code that these entries name is in commit 2b7f596 or earlier.
 - [Coordinator throughput and latency under load](coordinator-throughput.md)
 - [The coordinators' work after the seal](control-plane.md)
 - [Splitting a corpus](corpus.md)
+- [One held-out share per pool](held-out-share.md)
 - [Fitting the demo into five minutes on two cores](demo-size.md)
 - [Deadline extensions that do not add up](extensions.md)
 - [Following the guides as a new user](deployment.md)

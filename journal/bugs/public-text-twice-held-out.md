@@ -6,5 +6,5 @@
 - **Fix:** Public plain text is boilerplate only in over 1% of the added documents, and more than eight.
 - **Failed attempts and wrong guesses:** A quarter of the documents. A tester showed that 1,500 new texts in five public templates then counted as duplicates.
 - **Cost:** A document that is three quarters a rarer public template is not held out. An addition of only such documents counts as duplicates.
-- **Still open:** With ten crawls of 80 pages, 482 of 544 held-out sequences were public. By counts, such copies look like the five templates.
+- **Fixed [later](page-variants-are-held-out.md):** With ten crawls of 80 pages, 482 of 544 held-out sequences were public. By counts, such copies look like the five templates.
 - **Test:** `tests/corpus/test_builder.py::test_public_text_that_an_addition_repeats_is_not_held_out`

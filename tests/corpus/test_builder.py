@@ -180,7 +180,7 @@ def test_disclosed_text_of_a_withdrawn_segment_is_not_held_out_again(store):
     with pytest.raises(HearthlineError, match="never public"):
         store.add_texts(TEXTS)
     mark_segment_withdrawn(store.path, first, first.held_out_batch_count - 10)
-    second = store.add_texts(TEXTS).segment
+    second = store.add_texts(TEXTS, held_out_percent=10).segment
     held_out = store.read_held_out(second).tobytes()
     for row in store.read_held_out(first)[:40]:
         assert not any(row[start : start + 48].tobytes() in held_out for start in range(17))
@@ -278,20 +278,7 @@ def test_revisions_of_training_text_are_not_held_out(store, revision_count):
     assert not find_markers(held_out) & find_markers(training)
 
 
-@pytest.mark.parametrize(
-    ("page_count", "copy_count"),
-    [
-        (100, 5),
-        (100, 10),
-        pytest.param(
-            50,
-            20,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the copies count as boilerplate"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize(("page_count", "copy_count"), [(100, 5), (100, 10), (50, 20)])
 def test_public_text_that_an_addition_repeats_is_not_held_out(store, page_count, copy_count):
     pages = generate_texts(page_count, 2, 60)
     public = find_markers(store.read_training(store.add_texts(pages).segment))

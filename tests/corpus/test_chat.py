@@ -4,7 +4,6 @@ import json
 import pyarrow.parquet
 import pytest
 
-from hearthline.model.corpus.documents import Document
 from hearthline.protocol.errors import HearthlineError
 from tests.support.corpus import (
     CHAT_TEMPLATE,
@@ -137,11 +136,6 @@ def test_conversation_that_would_lose_its_meaning_is_unusable(render_record, rec
         render_record(record, template)
 
 
-def test_special_token_text_stays_text_in_plain_documents():
-    text = "a<|endoftext|>"
-    assert load_tokenizer().encode_documents([Document(text)])[0].tolist() == [*text.encode(), 255]
-
-
 def build_call(arguments):
     call = {"function": {"name": "f", "arguments": arguments}}
     return {"role": "assistant", "content": "", "tool_calls": [call]}
@@ -268,3 +262,72 @@ def test_selected_system_prompt_is_rendered_once(tmp_path, field, has_messages):
     path = write_json_lines(tmp_path / "data.jsonl", [record])
     (text,) = render_file(path, fields=tuple(record))
     assert text.count("Be brief.") == 1 and [text] == render_file(path)
+
+
+@pytest.mark.parametrize(
+    ("field", "value"),
+    [("choices", ["red", "blue"]), ("Passage", "It is red."), ("images", ["a.png"])],
+)
+@pytest.mark.parametrize("suffix", ["jsonl", "parquet"])
+def test_detection_refuses_to_omit_choices_and_media(tmp_path, suffix, field, value):
+    records = [{"question": "Which color?", "answer": 0, field: value}]
+    if suffix == "jsonl":
+        write_json_lines(tmp_path / "data.jsonl", records)
+    else:
+        pyarrow.parquet.write_table(pyarrow.Table.from_pylist(records), tmp_path / "data.parquet")
+    with pytest.raises(HearthlineError, match=f"field '{field}' may belong to the prompt"):
+        render_file(tmp_path)
+    _, report = load_documents(tmp_path, fields=("question", "answer"))
+    assert f"Fields left out: {field} (1 records)" in report.list_lines()
+
+
+def test_history_beside_messages_is_not_dropped(render_record):
+    record = {"messages": [QUESTION, ANSWER], "history": "[]"}
+    assert render_record(record) == "[user]Q$[assistant]«A$»"
+    with pytest.raises(HearthlineError, match="field 'history' may belong to the prompt"):
+        render_record(record | {"history": [["earlier", "turn"]]})
+
+
+def test_unused_fields_are_counted(tmp_path):
+    records = [
+        {"messages": [SYSTEM, QUESTION, ANSWER], "system": "another", "id": 1},
+        {"messages": [QUESTION, ANSWER], "system": "S", "id": 2},
+    ]
+    _, report = load_documents(write_json_lines(tmp_path / "data.jsonl", records))
+    assert report.unused_fields == {"system": 1, "id": 2}
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        {"images": ["a.png"]},
+        {"content": [{"type": "image", "text": ""}, {"type": "text", "text": "Q"}]},
+    ],
+)
+def test_message_does_not_lose_its_image(render_record, change):
+    with pytest.raises(HearthlineError, match="not text, such as an image"):
+        render_record({"messages": [QUESTION | change, ANSWER]})
+
+
+@pytest.mark.parametrize(
+    "answer", [{"content": "<think>plan</think>A"}, {"reasoning_content": "plan"}]
+)
+def test_omitted_reasoning_is_counted_and_refused_in_the_last_answer(tmp_path, answer):
+    template = CHAT_TEMPLATE.replace("message.content", "message.content.split('</think>')[-1]")
+    turns, path = [QUESTION, ANSWER | answer], tmp_path / "data.jsonl"
+    write_json_lines(path, [{"messages": [*turns, *turns, QUESTION, ANSWER]}] * 3)
+    change = load_documents(path, template)[1].changes[0]
+    assert "reasoning of earlier turns" in change.reason and change.count == 3
+    with pytest.raises(HearthlineError, match="omits the reasoning of the last answer"):
+        load_documents(write_json_lines(path, [{"messages": turns}]), template)
+
+
+def test_edited_messages_and_omitted_keys_are_counted(tmp_path):
+    template = CHAT_TEMPLATE.replace("message.content", "message.content | replace('old', 'new')")
+    chats = [build_chat("old " + "Q" * 40), [QUESTION | {"name": "x"}, ANSWER], build_chat("Q")]
+    path = write_json_lines(tmp_path / "data.jsonl", [{"messages": chat} for chat in chats])
+    assert load_documents(path, template)[1].list_lines()[2:] == [
+        f"Conversations in which the chat template edits a message: 1 (first: {path}, line 1)",
+        "Conversations whose message key 'name' the chat template omits: 1 "
+        f"(first: {path}, line 2)",
+    ]

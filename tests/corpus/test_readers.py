@@ -548,3 +548,10 @@ def test_card_with_only_a_license_applies_to_a_subdirectory(tmp_path, directory_
     for name in ("train", "test"):
         write_json_lines(tmp_path / directory_name / f"{name}.jsonl", [{"text": name}])
     assert read_texts(tmp_path / directory_name) == ["train"]
+
+
+def test_hub_card_cannot_replace_invalid_bytes(hub_repository):
+    write_card(hub_repository, configs=[{"config_name": "default", "encoding_errors": "replace"}])
+    (hub_repository / "train.txt").write_bytes("zwölf\n".encode("latin-1"))
+    with pytest.raises(HearthlineError, match="decode"):
+        read_texts(Path("owner/name"))

@@ -130,8 +130,13 @@ def test_backup_omits_subdirectories_of_the_operator(nodes, tmp_path):
     assert not any(name.startswith("settlements") for name in manifest["files"])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no file shows the lost additions")
-def test_lost_additions_that_are_combined_reuse_no_disclosed_text(nodes, tmp_path):
+UNKNOWN_ADDITIONS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="no file shows the lost additions"
+)
+
+
+@pytest.mark.parametrize("step", [1, pytest.param(-1, marks=UNKNOWN_ADDITIONS)])
+def test_lost_additions_that_are_combined_reuse_no_disclosed_text(nodes, tmp_path, step):
     pool, records = nodes.pool, [{"text": text[:62] + "."} for text in generate_texts(30_000)]
     paths = [write_json_lines(tmp_path / f"{index}.jsonl", records[index::2]) for index in (0, 1)]
 
@@ -149,4 +154,4 @@ def test_lost_additions_that_are_combined_reuse_no_disclosed_text(nodes, tmp_pat
     (pool.path / "usage-limits.json").unlink()
     options = ("--keep-held-out", f"--last-opened-round={number}")
     skip_count = restore_pool(nodes, tmp_path / "backup", *options)["future_skip_count"]
-    assert not disclosed_rows & set().union(*add_batches(*paths)[skip_count:])
+    assert not disclosed_rows & set().union(*add_batches(*paths[::step])[skip_count:])

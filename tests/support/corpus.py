@@ -69,10 +69,10 @@ def find_markers(tokens):
 class SegmentStore:
     """The data files of a pool in `path`, with batches of four sequences."""
 
-    def __init__(self, path, sequence_length=64, secret=b"secret"):
+    def __init__(self, path, sequence_length=64, secret=b"secret", tokenizer=None):
         path.mkdir(exist_ok=True)
         self.path, self.sequence_length, self.secret = path, sequence_length, secret
-        self.report = None
+        self.tokenizer, self.report = tokenizer, None
 
     def add_records(self, records, template=CHAT_TEMPLATE, plan=None, **options):
         path = write_json_lines(self.path / "data.jsonl", records)
@@ -80,7 +80,7 @@ class SegmentStore:
         builder = SegmentBuilder(
             self.path,
             self.secret,
-            load_tokenizer(template),
+            self.tokenizer or load_tokenizer(template),
             SegmentPlan(batch_sequence_count=4, sequence_length=self.sequence_length, **plan or {}),
             self.report,
             records=read_segment_records(self.path, []),

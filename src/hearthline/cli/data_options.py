@@ -37,8 +37,8 @@ HeldOutOption = Annotated[
     typer.Option(
         min=1,
         max=90,
-        help="Share of the tokens that is held out for scoring.  [default: 10; init takes up to "
-        "25 of a small corpus]",
+        help="Share of the tokens that is held out for scoring.  [default: for init 10, or up to "
+        "25 of a small corpus; then the same]",
     ),
 ]
 ChatTemplateOption = Annotated[

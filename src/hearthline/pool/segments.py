@@ -38,6 +38,7 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     is_withdrawal_lost: bool = False  # from a restore until the operator repeats `withdraw-data`
     # "pending" until `add-data` has logged it. A restore turns "pending" into "unknown".
     publication: Literal["complete", "pending", "unknown"] = "complete"
+    held_out_share: float | None = None  # of segment 0, for later ones; None up to release 0.4.0
 
     @property
     def excludes_documents(self) -> bool:

@@ -23,6 +23,7 @@ MAX_MESSAGE_COUNT = 512  # each answer costs one rendering of the whole conversa
 
 _PLACEHOLDER, _ANCHOR = "\ue000", "\ue001"  # private-use characters
 _BASIC_KEYS = {"role", "content", "weight", "tool_calls", "tool_call_id"}
+_REASONING_KEYS = ("reasoning_content", "reasoning", "thinking")
 _CHECKED_LENGTH = 40  # characters of each message that must appear in the rendered text
 _MAX_CALL_SUFFIX_LENGTH = 80  # characters from a tool call's last argument to the end of its turn
 
@@ -39,6 +40,28 @@ def _list_texts(message: Message) -> list[str]:
     calls = [call["function"] for call in message.get("tool_calls", ())]
     encoded = (json.dumps([call["name"], call["arguments"]], sort_keys=True) for call in calls)
     return [message["content"], *encoded]
+
+
+def _is_rendered(part: str, text: str) -> bool:
+    """Return whether `text` has `part`, which a template may strip and encode as JSON."""
+    part = part.strip()
+    return part in text or json.dumps(part, ensure_ascii=False)[1:-1] in text
+
+
+def _list_edits(messages: list[Message], last_answer_index: int, text: str) -> Iterator[str]:
+    """Yield what the rendered `text` lacks of the content and the reasoning of `messages`."""
+    for index, message in enumerate(messages):
+        reasoning, _, content = message["content"].rpartition("</think>")
+        parts = [reasoning.rpartition("<think>")[2], *map(message.get, _REASONING_KEYS)]
+        if not all(_is_rendered(part, text) for part in parts if isinstance(part, str)):
+            if index == last_answer_index:
+                raise InvalidRecordError(
+                    "the chat template omits the reasoning of the last answer; remove that, or "
+                    "use --chat-template"
+                )
+            yield "Conversations in which the chat template omits the reasoning of earlier turns"
+        if not _is_rendered(content, text):
+            yield "Conversations in which the chat template edits a message"
 
 
 class ChatRenderer:
@@ -69,10 +92,21 @@ class ChatRenderer:
             raise InvalidRecordError("the answer is blank")
         has_template = bool(self._template or self._tokenizer.chat_template)
         basic_content = ""
+        changes: list[str] = []
         if has_template:
             text = self._render_messages(messages, conversation.tools)
             self._check_rendering(conversation, text)
-            if extra_texts := list(self._list_extra_texts(conversation, text)):
+            changes += _list_edits(messages, indexes[-1], text)
+            extra_texts = []
+            for key in sorted({key for message in messages for key in message} - _BASIC_KEYS):
+                values = [str(message[key]) for message in messages if message.get(key)]
+                if self._is_key_rendered(conversation, key, text):
+                    extra_texts += values
+                elif values:
+                    changes.append(
+                        f"Conversations whose message key {key!r:.40} the chat template omits"
+                    )
+            if extra_texts:
                 basic_content, content = content, "\n".join([content, *extra_texts])
             verbatim = self._locate_verbatim_messages(conversation, indexes, text)
             spans = []
@@ -97,10 +131,10 @@ class ChatRenderer:
             not has_template,
             is_open,
             kind,
-            has_template,
             tuple(spans),
             content,
             basic_content,
+            tuple(dict.fromkeys(changes)),
         )
 
     def _render_messages(self, messages: list[Message], tools: list[Any] | None = None) -> str:
@@ -145,20 +179,18 @@ class ChatRenderer:
                     raise InvalidRecordError(f"a message contains the special token {token}")
             # Templates may drop the reasoning of earlier turns, and encode tool results as JSON.
             ending = message["content"].rpartition("</think>")[2].strip()[-_CHECKED_LENGTH:]
-            if ending not in text and json.dumps(ending, ensure_ascii=False)[1:-1] not in text:
+            if not _is_rendered(ending, text):
                 raise InvalidRecordError(
                     f"the chat template omits a message whose role is {message['role']!r:.40}"
                 )
 
-    def _list_extra_texts(self, conversation: Conversation, text: str) -> Iterator[str]:
-        """Yield the messages' other values that the template uses, such as their reasoning."""
+    def _is_key_rendered(self, conversation: Conversation, key: str, text: str) -> bool:
+        """Return whether `text` depends on the messages' `key`, such as their reasoning."""
         messages = conversation.messages
-        for key in sorted({key for message in messages for key in message} - _BASIC_KEYS):
-            reduced = [{name: item[name] for name in item if name != key} for item in messages]
-            with suppress(InvalidRecordError):
-                if self._render_messages(reduced, conversation.tools) == text:
-                    continue
-            yield from (str(message[key]) for message in messages if message.get(key))
+        reduced = [{name: item[name] for name in item if name != key} for item in messages]
+        with suppress(InvalidRecordError):
+            return self._render_messages(reduced, conversation.tools) != text
+        return True
 
     def _locate_verbatim_messages(
         self, conversation: Conversation, indexes: list[int], text: str

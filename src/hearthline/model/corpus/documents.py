@@ -50,10 +50,10 @@ class Document(NamedTuple):
     is_first: bool = True  # whether the model's begin token precedes it
     is_last: bool = True  # whether the model's end token follows it
     kind: DocumentKind = DocumentKind.TEXT
-    has_special_tokens: bool = False  # in plain text, "</s>" stays text
     scored_spans: tuple[tuple[int, int], ...] = ()  # character ranges of a conversation
     content: str = ""  # of a conversation: its messages without template and system prompt
     basic_content: str = ""  # `content` without reasoning and other extra keys, if it has any
+    changes: tuple[str, ...] = ()  # what the chat template omits or edits, for the report
 
 
 def compute_fingerprint(key: bytes, text: str) -> int:

@@ -94,6 +94,10 @@ def _convert_records(
             raise HearthlineError(f"{location}: {error}") from error
         if not documents:
             report.record_omission("the selected fields are blank", location)
+        else:
+            report.record_unused_fields(converter.list_unused_fields(record))
+            for change in documents[0].changes:
+                report.record_change(change, location)
         yield from ((location, document) for document in documents)
     if 2 * invalid_count > record_count:
         raise HearthlineError(

@@ -22,6 +22,8 @@ BlockReader = Callable[[], Iterator[Block]]
 ItemT = TypeVar("ItemT")
 ResultT = TypeVar("ResultT")
 
+MAX_COPY_COUNT = 8  # a passage or answer in so few documents is no boilerplate or class label
+
 _NGRAM_LENGTH = 8  # about six words; a power of two
 _CHARACTER_NGRAM_LENGTH = 32
 _MAX_CHARACTER_VOCABULARY_SIZE = 512
@@ -96,7 +98,7 @@ class OverlapFinder:
         other_counts = self._spool.lengths - (self._ngram_length - 1)
         for first_block in held_out:
             index, passages = self._index_passages(itertools.chain([first_block], held_out))
-            is_secret = ~_mark_found(index, _read_hashes(file), np.asarray)
+            is_secret = _count_found(index, _read_hashes(file), np.asarray) == 0
             # A few n-grams of a short passage match by chance.
             limits = np.maximum(
                 _EXPOSING_SHARE * np.bincount(passages[is_secret]), self._ngram_length / 2
@@ -116,13 +118,18 @@ class OverlapFinder:
         return is_exposing
 
     def measure_public_shares(
-        self, mask: Mask, public: Iterator[Block], limits: NDArray[np.int32]
-    ) -> NDArray[np.float32]:
-        """Return, per document, the share of its distinctive n-grams that are in `public`.
+        self,
+        mask: Mask,
+        public: Iterator[Block],
+        limits: NDArray[np.int32],
+        counts_rare_passages: Mask | None = None,
+    ) -> tuple[NDArray[np.float32], NDArray[np.float32]]:
+        """Return each document's shares in `public`: of its distinctive n-grams, and of all.
 
         An n-gram is distinctive if the documents in `mask` have it at most as often as its
-        document's entry in `limits`. The share is NaN for other documents, and for those without
-        such an n-gram.
+        document's entry in `limits`. In a document of `counts_rare_passages`, so is one that
+        `public` has at most `MAX_COPY_COUNT` times: unlike a page, boilerplate is frequent on both
+        sides. A share is NaN for documents outside `mask`, and for those without such an n-gram.
         """
         token_count = self._spool.count_tokens(mask)
         stride = min(_MAX_SHARE_STRIDE, token_count // (_NGRAMS_PER_SHARE * int(mask.sum()) or 1))
@@ -140,11 +147,19 @@ class OverlapFinder:
             hashes = self._hash_ngrams(block)
             return hashes[_sample_hashes(hashes, stride)]
 
-        is_public = _mark_found(index, public, sample_block).repeat(counts)
-        shares = np.bincount(documents[is_distinctive & is_public], minlength=len(mask)).astype("f")
-        with np.errstate(invalid="ignore"):
-            shares /= np.bincount(documents[is_distinctive], minlength=len(mask))
-        return shares
+        public_counts = _count_found(index, public, sample_block)
+        is_public = (public_counts > 0).repeat(counts)
+        if counts_rare_passages is not None:
+            is_rare = (public_counts <= MAX_COPY_COUNT).repeat(counts)
+            is_distinctive |= is_public & is_rare & counts_rare_passages[documents]
+
+        def compute_shares(is_counted: Mask) -> NDArray[np.float32]:
+            shares = np.bincount(documents[is_counted & is_public], minlength=len(mask)).astype("f")
+            with np.errstate(invalid="ignore"):
+                shares /= np.bincount(documents[is_counted], minlength=len(mask))
+            return shares
+
+        return compute_shares(is_distinctive), compute_shares(np.ones_like(is_public))
 
     def find_public_answers(self, mask: Mask, public: Iterator[Block], max_count: int) -> Mask:
         """Return which conversations in `mask` have an answer of `public` that is no class label.
@@ -155,7 +170,7 @@ class OverlapFinder:
         index, documents, counts = self._index_answers(mask)
         has_public_answer = np.zeros_like(mask)
         if len(documents):
-            is_public = _mark_found(index, public, lambda block: self._hash_answers(block)[0])
+            is_public = _count_found(index, public, lambda block: self._hash_answers(block)[0]) > 0
             has_public_answer[documents[(is_public & (counts <= max_count)).repeat(counts)]] = True
         return has_public_answer
 
@@ -254,13 +269,14 @@ def _map_in_threads(
             yield from executor.map(function, group)
 
 
-def _mark_found(
+def _count_found(
     index: _Index, items: Iterator[ItemT], get_hashes: Callable[[ItemT], Hashes]
-) -> Mask:
-    is_found = np.zeros(len(index.hashes), np.bool_)
+) -> NDArray[np.uint32]:
+    """Return how often `items` have each hash of `index`."""
+    counts = np.zeros(len(index.hashes), np.uint32)
     for slots in _map_in_threads(lambda item: index.find_hashes(get_hashes(item))[1], items):
-        is_found[slots] = True
-    return is_found
+        np.add.at(counts, slots, np.uint32(1))
+    return counts
 
 
 def _read_hashes(file: IO[bytes]) -> Iterator[Hashes]:

@@ -241,6 +241,7 @@ def _read_hub(name: str, is_column_needed: ColumnFilter) -> Rows:
             yield from _read_hub_csv(name, builder.config, split)
             return
         if builder.name == "text":
+            builder.config.encoding_errors = "strict"  # a card may ask to replace or drop bytes
             paths = list(_download_hub_files(builder.config, split))
             if any(starts_with_records(read_head(path)) for path in paths):
                 raise HearthlineError(

@@ -26,6 +26,9 @@ _CONVERSATION_LAYOUTS = (
 )
 DETECTED_FIELDS = sum(_CONVERSATION_LAYOUTS, ("text",))
 _OPTIONAL_FIELDS = frozenset({"input", "context"})
+_MEDIA_FIELDS = ("image", "images", "audio", "audios", "video", "videos")
+# Without these, a detected conversation would be another task.
+_TASK_FIELDS = _OPTIONAL_FIELDS.union(("passage", "choices", "options", "functions"), _MEDIA_FIELDS)
 _ANSWER_FIELDS = frozenset(layout[-1] for layout in _CONVERSATION_LAYOUTS if len(layout) > 1)
 _SYSTEM_FIELDS = ("system", "system_prompt")
 _CONTEXT_FIELDS = (*_SYSTEM_FIELDS, "history", "tools")
@@ -46,6 +49,7 @@ _ENCODED_MESSAGES_PATTERN = re.compile(
 )
 _STRING_PATTERN = re.compile(r"""(?:"((?:[^"\\]|\\.)*+)"?|'((?:[^'\\]|\\.)*+)'?)\s*(:?)""")
 _MAX_LISTED_FIELD_COUNT = 20
+_MEDIA_REASON = "a message has a part that is not text, such as an image"
 
 
 class Conversation(NamedTuple):
@@ -75,6 +79,12 @@ def _find_field(record: dict[str, Any], field: str) -> str | None:
     return matches[0] if len(matches) == 1 else None
 
 
+def _find_filled_field(record: dict[str, Any], field: str) -> str | None:
+    """Return `_find_field` if that has a value. "[]" is an empty list in a CSV cell."""
+    name = _find_field(record, field)
+    return name if name and record[name] and record[name] != "[]" else None
+
+
 def _build_field_error(record: dict[str, Any], expected: str) -> InvalidRecordError:
     names = [name[:40] for name in record][:_MAX_LISTED_FIELD_COUNT]
     return InvalidRecordError(f"no field {expected}; select one of {names} with --field")
@@ -86,6 +96,7 @@ class RecordConverter:
     def __init__(self, options: CorpusOptions) -> None:
         self.used_fields: dict[str, None] = {}
         self.has_ignored_label = False
+        self._read_names: set[str | None] = set()  # of the current record
         self._is_detected = not options.fields
         self._layout = _build_layout(options.fields) if options.fields else None
         if answer := options.answer_field:
@@ -95,7 +106,9 @@ class RecordConverter:
 
     def is_column_needed(self, name: str) -> bool:
         """Return whether `convert_record` may read the field `name`."""
-        fields = self._layout.fields if self._layout and not self._is_detected else DETECTED_FIELDS
+        fields = (*DETECTED_FIELDS, *_TASK_FIELDS)
+        if self._layout and not self._is_detected:
+            fields = self._layout.fields
         needed_names = (*map(_normalize_name, fields), *_CONTEXT_FIELDS, *_LABEL_FIELDS)
         return _normalize_name(name) in needed_names
 
@@ -105,12 +118,17 @@ class RecordConverter:
             raise record
         if not isinstance(record, dict):
             raise InvalidRecordError(f"expected an object, got {type(record).__name__}")
+        self._read_names.clear()
         content = self.extract_content(record)
         if isinstance(record, AmbiguousRow) and not all(map(self._is_published, record)):
             raise InvalidRecordError(AmbiguousRow.REASON)
         if isinstance(content, Conversation):
             self._check_labels(record)
         return content
+
+    def list_unused_fields(self, record: dict[str, Any]) -> list[str]:
+        """Return the fields that `convert_record`, which has just read `record`, left out."""
+        return [name for name in record if name and name not in self._read_names]
 
     def _is_published(self, name: str) -> bool:
         return name in self.used_fields or self._is_selected(name)
@@ -160,6 +178,7 @@ class RecordConverter:
 
     def _read_field(self, record: dict[str, Any], field: str) -> Any:
         name = _find_field(record, field)
+        self._read_names.add(name)
         if name is None or record[name] in (None, "", []):
             return ""
         if isinstance(record[name], InvalidRecordError):
@@ -186,6 +205,8 @@ class RecordConverter:
         if not needs_template and (history := self._read_field(record, "history")):
             turns = _convert_history(_decode_json(history, "field 'history'"))
             messages = _exclude_from_loss(turns) + messages
+        elif self._is_detected and (name := _find_filled_field(record, "history")):
+            raise HearthlineError(_describe_omitted_field(name))
         for field in _SYSTEM_FIELDS:
             is_used = messages[0]["role"] != "system" or self._is_selected(field)
             if is_used and (system := self._read_field(record, field)):
@@ -235,8 +256,8 @@ def _describe_omitted_field(name: str) -> str:
 
 def _check_omitted_fields(layout: Layout, record: dict[str, Any]) -> None:
     """Raise if `record` has a field that is either part of the task or private."""
-    for field in sorted(_OPTIONAL_FIELDS.difference(layout.fields)):
-        if (name := _find_field(record, field)) and record[name]:
+    for field in sorted(_TASK_FIELDS.difference(layout.fields)):
+        if name := _find_filled_field(record, field):
             raise HearthlineError(_describe_omitted_field(name))
 
 
@@ -342,6 +363,8 @@ def _convert_message(item: Any) -> Message:
         content is None and not calls
     ):
         raise InvalidRecordError("a message needs 'role' and 'content' as text")
+    if any(map(message.get, _MEDIA_FIELDS)):
+        raise InvalidRecordError(_MEDIA_REASON)
     if calls:
         message["tool_calls"] = list(map(_convert_call, _decode_objects(calls, "a tool call")))
     role = _normalize_name(role)
@@ -350,8 +373,10 @@ def _convert_message(item: Any) -> Message:
 
 def _get_part_text(part: Any) -> str:
     text = part.get("text") if isinstance(part, dict) else part
-    if not isinstance(text, str):
-        raise InvalidRecordError("a message has a part that is not text, such as an image")
+    # A table can give every part the key "text".
+    is_media = isinstance(part, dict) and not text and "text" not in str(part.get("type", "text"))
+    if is_media or not isinstance(text, str):
+        raise InvalidRecordError(_MEDIA_REASON)
     return text
 
 

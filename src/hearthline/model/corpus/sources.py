@@ -55,6 +55,8 @@ _POINTER_PATTERN = re.compile(rb"version https://git-lfs\.github\.com/spec/|/ann
 _EVALUATION_SPLIT_PATTERN = re.compile(
     r"(?<![a-z])(test(ing)?|val(id(ation)?)?|dev|eval(uation)?)(?![a-z])", re.IGNORECASE
 )
+_TRAINING_SPLIT_PATTERN = re.compile(r"(?<![a-z])train(ing)?(?![a-z])", re.IGNORECASE)
+_SPLIT_REASON = "file of a test or validation split; to publish it, name it alone or rename it"
 _CARD_PATTERN = re.compile(r"---[ \t]*\n((?!---)[^:\n]*\n)*[^:\n]*:")  # a key before the next ---
 _CARD_KEY_PATTERN = re.compile(
     r'(^|[{,] ?")(configs|dataset_info|license|pretty_name|(task|size)_categories)"?:', re.MULTILINE
@@ -135,8 +137,12 @@ def explain_read_errors(path: Path) -> Iterator[None]:
 def list_sources(paths: Sequence[Path], options: CorpusOptions, report: DataReport) -> list[Source]:
     """Return the sources in `paths`, and record the skipped files of directories in `report`."""
     sources = []
+    # A shell expands `data/*` to the paths of all splits.
+    split_parents = {path.parent for path in paths if _is_training_split(Path(path.name))}
     for path in paths:
-        if path.is_dir():
+        if path.parent in split_parents and path.exists() and _is_evaluation_name(path.name):
+            report.record_omission(_SPLIT_REASON, str(path))
+        elif path.is_dir():
             sources += _list_directory(path, options, report)
         elif path.is_file():
             if not path.stat().st_size:
@@ -215,14 +221,25 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
     }
     # If a card assigns a file to both kinds of split, True sorts last.
     is_evaluation = dict(sorted(item for root in roots for item in _list_splits(root)))
-    sources = []
+    has_splits = any(_is_training_split(path.relative_to(top)) for path in paths)
+    sources, split_paths = [], []
     for source, absolute_path in zip(found, paths, strict=True):
         path = source.path
         is_unknown = source.format == "text" and get_suffix(path) not in _PROSE_SUFFIXES
+        own_roots, relative_path = (
+            roots.intersection(absolute_path.parents),
+            path.relative_to(directory),
+        )
+        if has_splits or (has_records and not own_roots):
+            own_roots.add(top)
         has_split_name = any(
             _count_split_names(absolute_path.relative_to(max(root, top)))  # the deeper one
-            for root in roots.intersection(absolute_path.parents)
+            for root in own_roots
         )
+        # Among prose and source code, "test" is an ordinary word.
+        if has_records or get_suffix(path) == ".txt":
+            names = (part.partition(".")[0] for part in relative_path.parts)
+            has_split_name |= any(map(_EVALUATION_SPLIT_PATTERN.fullmatch, names))
         if (has_records or absolute_path.parent in roots) and _METADATA_PATTERN.fullmatch(
             path.name
         ):
@@ -230,11 +247,13 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
         elif has_records and is_unknown and not options.text_unit:
             report.record_omission("file without records; --text-unit includes it", str(path))
         elif is_evaluation.get(absolute_path, has_split_name):
-            report.record_omission("file of a test or validation split", str(path))
+            report.record_omission(_SPLIT_REASON, str(path))
+            split_paths.append(path)
         else:
             sources.append(source)
     if not sources:
-        raise HearthlineError(f"data directory {directory} contains no data files")
+        cause = f"; {split_paths[0]} is a {_SPLIT_REASON}" if split_paths else ""
+        raise HearthlineError(f"data directory {directory} contains no data files{cause}")
     return sources
 
 
@@ -252,6 +271,14 @@ def _is_data_set_root(directory: Path, top: Path, has_records: bool) -> bool:
         return _CARD_KEY_PATTERN.search(_read_card(directory)) is not None
     names = ("dataset_dict.json", "dataset_info.json", "dataset_infos.json")
     return bool(_read_card(directory)) or any((directory / name).is_file() for name in names)
+
+
+def _is_training_split(path: Path) -> bool:
+    return bool(_TRAINING_SPLIT_PATTERN.search(path.as_posix())) and not _count_split_names(path)
+
+
+def _is_evaluation_name(name: str) -> bool:
+    return _EVALUATION_SPLIT_PATTERN.search(name) is not None
 
 
 def _count_split_names(path: Path) -> int:

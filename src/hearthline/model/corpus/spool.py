@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.model.corpus.documents import Document, DocumentKind
+from hearthline.model.corpus.packing import pack_rows
 from hearthline.model.corpus.tokenizer import CorpusTokenizer
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.tokens import split_tokens
@@ -45,7 +46,7 @@ class Spool:
         self, file: IO[bytes], tokenizer: CorpusTokenizer, documents: Iterable[PendingDocument]
     ) -> None:
         self._file, self._tokenizer = file, tokenizer
-        self._columns = array("Q"), array("i"), array("b")
+        self._columns = array("Q"), array("i"), array("b"), array("i"), array("b")
         with ThreadPoolExecutor(1) as executor:
             pending: list[Future[None]] = []
             for batch in _batch_documents(documents):
@@ -57,6 +58,8 @@ class Spool:
         self.fingerprints = np.frombuffer(self._columns[0], np.uint64)
         self.lengths = np.frombuffer(self._columns[1], np.int32)
         self.kinds = np.frombuffer(self._columns[2], np.int8)
+        self.lost_counts = np.frombuffer(self._columns[3], np.int32)  # see `TokenInspector`
+        self.has_special_tokens = np.frombuffer(self._columns[4], np.bool_)
         self.is_text: Mask = self.kinds == DocumentKind.TEXT
         self.sequence_length = 0  # the caller sets it from `lengths`
 
@@ -65,8 +68,14 @@ class Spool:
         """The number of tokens that each document occupies in sequences, with padding."""
         return np.where(self.is_text, self.lengths, self.sequence_length)
 
+    @property
+    def _packed_length(self) -> int:
+        """The number of tokens of plain text in one sequence."""
+        return self.sequence_length - len(self._tokenizer.prefix)
+
     def _append_batch(self, batch: list[PendingDocument]) -> None:
-        encoded = self._tokenizer.encode_documents([item.document for item in batch])
+        documents = [item.document for item in batch]
+        encoded = self._tokenizer.encode_documents(documents)
         tokens, lengths = np.concatenate(encoded), list(map(len, encoded))
         token_ids, limit = split_tokens(tokens)[0], self._tokenizer.embedding_count
         for position in np.flatnonzero(token_ids >= limit)[:1]:
@@ -79,7 +88,10 @@ class Spool:
         self._file.write(tokens.data)
         self._columns[0].extend(item.fingerprint for item in batch)
         self._columns[1].extend(lengths)
-        self._columns[2].extend(item.document.kind for item in batch)
+        self._columns[2].extend(document.kind for document in documents)
+        results = self._tokenizer.inspector.inspect_documents(documents, token_ids, lengths)
+        for column, values in zip(self._columns[3:], results, strict=True):
+            column.frombytes(values.tobytes())
 
     def count_tokens(self, mask: Mask) -> int:
         """Return the number of tokens in the documents that `mask` selects."""
@@ -100,19 +112,25 @@ class Spool:
 
     def count_rows(self, mask: Mask) -> int:
         """Return the number of sequences that `write_rows` writes."""
-        return int(self.sizes.sum(dtype=np.int64, where=mask)) // self.sequence_length
+        text_row_count = self.count_tokens(mask & self.is_text) // self._packed_length
+        return int((mask & ~self.is_text).sum()) + text_row_count
+
+    def count_leftover_tokens(self, mask: Mask) -> int:
+        """Return the number of tokens that `write_rows` omits, since they fill no sequence."""
+        return self.count_tokens(mask & self.is_text) % self._packed_length
 
     def write_rows(self, mask: Mask, file: IO[bytes]) -> None:
         """Append one padded sequence per conversation to `file`, and then the packed text."""
-        end = file.tell() + 4 * self.sequence_length * self.count_rows(mask)
+        length, padding_token = self.sequence_length, self._tokenizer.padding_token
         for block in self.read_blocks(mask & ~self.is_text):
-            is_content = np.arange(self.sequence_length) < block.lengths[:, None]
-            rows = np.full(is_content.shape, self._tokenizer.padding_token, np.int32)
+            is_content = np.arange(length) < block.lengths[:, None]
+            rows = np.full(is_content.shape, padding_token, np.int32)
             rows[is_content] = block.tokens
             file.write(rows.data)
-        for block in self.read_blocks(mask & self.is_text):
-            file.write(split_tokens(block.tokens)[0].data)
-        file.truncate(end)
+        parts = (split_tokens(block.tokens)[0] for block in self.read_blocks(mask & self.is_text))
+        for rows in pack_rows(parts, length, self._tokenizer.prefix, padding_token):
+            file.write(rows.tobytes())
+        file.flush()
 
 
 def _batch_documents(documents: Iterable[PendingDocument]) -> Iterator[list[PendingDocument]]:

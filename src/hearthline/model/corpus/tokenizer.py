@@ -12,6 +12,7 @@ from transformers import AutoConfig, AutoTokenizer
 
 from hearthline.model.corpus.chat import ChatRenderer
 from hearthline.model.corpus.documents import Document, DocumentKind
+from hearthline.model.corpus.inspection import TokenInspector
 from hearthline.model.corpus.options import ExamplePart
 from hearthline.model.library_errors import explain_library_errors
 from hearthline.protocol.errors import HearthlineError
@@ -31,15 +32,21 @@ class CorpusTokenizer:
         self.max_sequence_length: int = getattr(config, "max_position_embeddings", 0) or 2**31
         with explain_library_errors("cannot load the model's tokenizer"):
             self._tokenizer: Any = AutoTokenizer.from_pretrained(
-                base_directory, clean_up_tokenization_spaces=False, **options
+                base_directory,
+                clean_up_tokenization_spaces=False,
+                split_special_tokens=False,
+                **options,
             )
-            if not self._tokenizer.encode("a", add_special_tokens=False):
+            if not (probe_ids := self._tokenizer.encode("a", add_special_tokens=False)):
                 raise HearthlineError("the model has no tokenizer files; add tokenizer.json to it")
         self.chat = ChatRenderer(self._tokenizer, chat_template)
-        bos_id = self._tokenizer.bos_token_id
         self.end_token: int | None = self._tokenizer.eos_token_id
-        self._prefix = [bos_id] if self._tokenizer.encode("a")[0] == bos_id else []
+        # What the tokenizer puts before every input: usually its begin token, or nothing.
+        self.prefix: list[int] = list(
+            itertools.takewhile(probe_ids[0].__ne__, self._tokenizer.encode("a"))
+        )
         self._suffix = [] if self.end_token is None else [self.end_token]
+        self.inspector = TokenInspector(self._tokenizer, self.prefix, self._suffix)
         is_usable = self.end_token is not None and self.end_token < self.embedding_count
         self.padding_token = UNSCORED_FLAG | (self._suffix[0] if is_usable else 0)
         # `encode` has switched off any truncation and padding that tokenizer.json asks for.
@@ -47,15 +54,14 @@ class CorpusTokenizer:
 
     def encode_documents(self, documents: Sequence[Document]) -> list[NDArray[np.int32]]:
         """Return the tokens of each document. One thread at a time may call this."""
-        groups: dict[tuple[bool, bool], list[int]] = {}
+        groups: dict[bool, list[int]] = {}
         for index, document in enumerate(documents):
-            key = document.has_special_tokens, document.kind != DocumentKind.TEXT
-            groups.setdefault(key, []).append(index)
+            groups.setdefault(document.kind != DocumentKind.TEXT, []).append(index)
         results = {}
         with explain_library_errors("the model's tokenizer failed"):
-            for (has_special_tokens, needs_offsets), indexes in groups.items():
+            for needs_offsets, indexes in groups.items():
                 texts = [documents[index].text for index in indexes]
-                encoded = self._encode_texts(texts, has_special_tokens, needs_offsets)
+                encoded = self._encode_texts(texts, needs_offsets)
                 for index, encoding in zip(indexes, encoded, strict=True):
                     results[index] = self._build_tokens(documents[index], *encoding)
         return [results[index] for index in range(len(documents))]
@@ -71,22 +77,22 @@ class CorpusTokenizer:
         ]
 
     def _encode_texts(
-        self, texts: list[str], has_special_tokens: bool, needs_offsets: bool
+        self, texts: list[str], needs_offsets: bool
     ) -> Iterator[tuple[list[int], _OffsetLookup | None]]:
         if self._backend is None:
-            options = {"add_special_tokens": False, "split_special_tokens": not has_special_tokens}
-            return (
-                (self._tokenizer.encode(text, verbose=False, **options), None) for text in texts
-            )
-        self._backend.encode_special_tokens = not has_special_tokens
+            options = {"add_special_tokens": False, "verbose": False}
+            return ((self._tokenizer.encode(text, **options), None) for text in texts)
         encode = self._backend.encode_batch if needs_offsets else self._backend.encode_batch_fast
         return ((item.ids, item.token_to_chars) for item in encode(texts, add_special_tokens=False))
 
     def _build_tokens(
         self, document: Document, token_ids: list[int], get_offsets: _OffsetLookup | None
     ) -> NDArray[np.int32]:
-        prefix = self._prefix if document.is_first else []
-        tokens = np.array(prefix + token_ids + (self._suffix if document.is_last else []), np.int32)
+        # Text that was rendered with a chat template may have both already.
+        needs_prefix = document.is_first and token_ids[: len(self.prefix)] != self.prefix
+        needs_suffix = document.is_last and token_ids[-1:] != self._suffix
+        prefix = self.prefix * needs_prefix
+        tokens = np.array(prefix + token_ids + self._suffix * needs_suffix, np.int32)
         if document.kind != DocumentKind.TEXT:
             body = tokens[len(prefix) : len(prefix) + len(token_ids)]
             body |= UNSCORED_FLAG
@@ -104,7 +110,7 @@ class CorpusTokenizer:
         """Return the tokens that overlap the characters `span` of `document`."""
         if get_offsets is None:
             prefixes = [document.text[: span[0]].rstrip(" "), document.text[: span[1]]]
-            encoded = self._encode_texts(prefixes, document.has_special_tokens, False)
+            encoded = self._encode_texts(prefixes, needs_offsets=False)
             return slice(*(len(token_ids) for token_ids, _ in encoded))
         indexes = range(token_count)
         return slice(
