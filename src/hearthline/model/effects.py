@@ -28,7 +28,8 @@ class DivergenceEstimator:
         factors = network.split_adapter(self._adapter)
         for rows in network.split_passes(slice_tokens):
             with network.bound_normalization():
-                probabilities = network.compute_logits(factors, rows).softmax(-1, torch.float64)
+                logits = network.compute_logits(factors, rows).cpu()  # some devices have no float64
+            probabilities = logits.softmax(-1, torch.float64)
             self._passes.append((rows, probabilities, torch.special.entr(probabilities).sum(-1)))
         self.batch_size = min(
             MAX_UPDATES_PER_PASS,
@@ -63,7 +64,7 @@ class DivergenceEstimator:
         divergences, factors = [], self._factors_by_count[count]
         for rows, probabilities, entropies in self._passes:
             logits = self._network.compute_logits(factors, np.tile(rows, (count, 1)))
-            logits = logits.reshape(count, *probabilities.shape)
+            logits = logits.cpu().reshape(count, *probabilities.shape)
             cross_entropies = -logits.log_softmax(-1, torch.float64).mul_(probabilities).sum(-1)
             divergences.append((cross_entropies - entropies).flatten(1))
         # Rare tokens may raise the divergence, but must not dilute that of typical text.

@@ -39,13 +39,13 @@ class CovarianceSketch:
 
         This is the Woodbury identity, applied to the Nystroem approximation of the covariance.
         """
-        product = self._product.double()
-        product *= product.shape[1] / self._trace.double().clamp(min=1e-300)
+        product = self._product.cpu().double()  # some devices have no float64
+        product *= product.shape[1] / self._trace.cpu().double().clamp(min=1e-300)
         core = DAMPING * self._fold_columns(product) + product @ product.T
         core.diagonal().add_(_REGULARIZATION * product.shape[1])
         factor = torch.linalg.cholesky_ex(core).L
         basis: Tensor = torch.linalg.solve_triangular(factor, product, upper=False)
-        return basis.float().contiguous()
+        return basis.float().contiguous().to(self._product.device)
 
     def _fold_columns(self, rows: Tensor) -> Tensor:
         first, *others = torch.split(rows, len(self._product), 1)
