@@ -132,6 +132,15 @@ def test_targets_that_peft_treats_differently_are_refused(
         calibrate_round(tmp_path, ModelOptions(sequence_length=32, target_modules=targets))
 
 
+def test_model_that_modifies_its_weights_is_refused_until_that_is_disabled(tmp_path):
+    options = ModelOptions(sequence_length=8, batch_sequence_count=8, shard_sequence_count=8)
+    save_model(tmp_path, "rwkv", rescale_every=1)
+    with pytest.raises(HearthlineError, match=r"modifies its weight rwkv\.blocks\.1\."):
+        calibrate_round(tmp_path, options)
+    save_model(tmp_path, "rwkv", rescale_every=0)
+    check_shared_passes(calibrate_round(tmp_path, options))
+
+
 def test_tensor_that_peft_skips_is_an_error():
     tiny = get_tiny_round()
     config = build_lora_config(replace(tiny.spec, target_modules=("q_proj",)))

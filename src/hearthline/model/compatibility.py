@@ -1,6 +1,8 @@
 """Refuses base models that load without an error but cannot be trained, scored or exported."""
 
+import itertools
 import warnings
+import zlib
 from collections.abc import Iterator
 from contextlib import contextmanager
 from typing import Any
@@ -24,7 +26,7 @@ _MAX_LOGIT_ERROR = 1e-3  # relative to the largest logit; expert routing changes
 
 @torch.inference_mode()
 def check_model(model: Any, tokens: Tokens) -> None:
-    """Raise HearthlineError unless `model` is causal and accepts the sequences `tokens`."""
+    """Raise HearthlineError unless the unused `model` is causal, constant and accepts `tokens`."""
     length, config = tokens.shape[1], model.config.get_text_config()
     max_length = getattr(config, "max_position_embeddings", None) or length
     if length > max_length:
@@ -33,13 +35,26 @@ def check_model(model: Any, tokens: Tokens) -> None:
     # transformers also loads encoders such as BERT, which would see the token that they predict.
     prefix = torch.arange(embedding_count // 2, embedding_count // 2 + _PROBE_LENGTH - 1)
     inputs = [torch.cat([prefix, token[None]])[None] for token in prefix[:2]]
+    weights = dict(itertools.chain(model.named_parameters(), model.named_buffers()))
+    checksums = {name: _compute_checksum(tensor) for name, tensor in weights.items()}
     with explain_library_errors(f"the model ({config.model_type}) does not run on text alone"):
         first, second = (model(input_ids=row, use_cache=False).logits[:, :-1] for row in inputs)
+    # A validator's networks share these tensors, and a merged export adds the adapter to them.
+    for name, tensor in weights.items():
+        if _compute_checksum(tensor) != checksums[name]:
+            raise HearthlineError(
+                f"the model ({config.model_type}) modifies its weight {name} in a forward pass; "
+                "disable that in its config.json (for RWKV, set rescale_every to 0)"
+            )
     if (first - second).abs().max() > _MAX_LOGIT_ERROR * first.abs().max():
         raise HearthlineError(
             f"the model ({config.model_type}) is not causal: its predictions depend on later "
             "tokens; use a decoder-only language model"
         )
+
+
+def _compute_checksum(tensor: Tensor) -> int:
+    return zlib.crc32(tensor.reshape(-1).contiguous().view(torch.uint8).numpy().data)
 
 
 def compute_peft_logits(model: Any, spec: ModelSpec, tokens: Tokens) -> Tensor:
