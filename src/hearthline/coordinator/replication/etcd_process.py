@@ -7,6 +7,7 @@ import os
 import re
 import shutil
 import signal
+import socket
 import subprocess
 import sys
 from collections.abc import AsyncIterator
@@ -21,6 +22,8 @@ from hearthline.pool.config import CoordinatorConfig, EtcdConfig
 from hearthline.protocol.errors import HearthlineError
 
 QUOTA_SIZE = 8 * 2**30
+LOOPBACK_HOST = "127.0.0.1"
+WILDCARD_HOST = "0.0.0.0"
 _PR_SET_PDEATHSIG = 1
 # A recovery depends on how etcd starts, which differs between minor versions. A mismatch would
 # show only after a loss of the quorum, so versions without a test run are refused.
@@ -146,10 +149,27 @@ def _describe_version_problem(path: str) -> str | None:
 
 
 def get_listen_url(url: str) -> URL:
-    """Return the URL to bind for `url`: its IP address, or all interfaces for a DNS name."""
+    """Return the URL to bind for `url`: its IP address if this machine has it, or all interfaces.
+
+    Behind NAT, the address that the other coordinators use belongs to no local interface.
+    """
     parsed = URL(url)
+    if parsed.host == "localhost":
+        return parsed.with_host(LOOPBACK_HOST)
+    return parsed if _is_local_address(parsed.host or "") else parsed.with_host(WILDCARD_HOST)
+
+
+def get_local_url(url: str) -> URL:
+    """Return the URL of this machine's own listener for `url`. NAT may not route `url` back."""
+    listen_url = get_listen_url(url)
+    return listen_url.with_host(LOOPBACK_HOST) if listen_url.host == WILDCARD_HOST else listen_url
+
+
+def _is_local_address(host: str) -> bool:
     try:
-        ipaddress.ip_address(parsed.host or "")
-    except ValueError:
-        return parsed.with_host("127.0.0.1" if parsed.host == "localhost" else "0.0.0.0")
-    return parsed
+        family = socket.AF_INET6 if ipaddress.ip_address(host).version == 6 else socket.AF_INET
+        with socket.socket(family) as probe_socket:
+            probe_socket.bind((host, 0))
+    except (ValueError, OSError):
+        return False
+    return True

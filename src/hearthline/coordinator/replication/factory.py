@@ -11,7 +11,7 @@ from yarl import URL
 from hearthline.client.concurrency import open_task_group
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.coordinator.replication.etcd_log import EtcdLog
-from hearthline.coordinator.replication.etcd_process import EtcdLauncher
+from hearthline.coordinator.replication.etcd_process import LOOPBACK_HOST, EtcdLauncher
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.replication.peers import PeerGroup
 from hearthline.coordinator.replication.sqlite_log import SqliteLog
@@ -58,7 +58,8 @@ async def _open_etcd_log(
 ) -> AsyncIterator[Log]:
     (own,) = (coordinator for coordinator in config.coordinators if coordinator.name == name)
     urls = (own.etcd_client_url, own.etcd_peer_url, own.supervisor_url)
-    credentials = write_credentials(secret, {URL(url).raw_host or "" for url in urls}, directory)
+    hosts = {LOOPBACK_HOST, *(URL(url).raw_host or "" for url in urls)}
+    credentials = write_credentials(secret, hosts, directory)
     launcher = EtcdLauncher(config.etcd, own, credentials)
     connector = aiohttp.TCPConnector(ssl=credentials.create_context(ssl.Purpose.SERVER_AUTH))
     async with aiohttp.ClientSession(connector=connector) as session:

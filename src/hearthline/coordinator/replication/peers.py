@@ -15,7 +15,11 @@ from aiohttp import web
 from yarl import URL
 
 from hearthline.coordinator.replication.etcd_client import EtcdClient, Member, request_json
-from hearthline.coordinator.replication.etcd_process import get_listen_url
+from hearthline.coordinator.replication.etcd_process import (
+    WILDCARD_HOST,
+    get_listen_url,
+    get_local_url,
+)
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.wal import RaftPosition
 from hearthline.pool.config import CoordinatorConfig
@@ -65,6 +69,7 @@ class PeerGroup:
         self.coordinators = {coordinator.name: coordinator for coordinator in coordinators}
         self.own = own
         self.state = PeerState({item.name: item.etcd_peer_url for item in coordinators})
+        self._own_client_url = str(get_local_url(own.etcd_client_url))
         self._term_path = directory / "reserved-term"
         with suppress(FileNotFoundError, ValueError):  # as on an empty disk
             self.state.reserved_term = int(self._term_path.read_text())
@@ -85,7 +90,8 @@ class PeerGroup:
 
     def get_client(self, name: str) -> EtcdClient:
         """Return a client of the etcd member of coordinator `name`."""
-        return EtcdClient(self.session, self.coordinators[name].etcd_client_url)
+        url = self.coordinators[name].etcd_client_url
+        return EtcdClient(self.session, self._own_client_url if name == self.own.name else url)
 
     def get_member_name(self, member: Member) -> str:
         """Return the coordinator at the address of `member`, or a name that no coordinator has."""
@@ -132,7 +138,7 @@ class PeerGroup:
         url = get_listen_url(self.own.supervisor_url)
         try:
             try:
-                host = None if url.host == "0.0.0.0" else url.host  # IPv4 and IPv6, as in etcd
+                host = None if url.host == WILDCARD_HOST else url.host  # IPv4 and IPv6, as in etcd
                 await web.TCPSite(runner, host, url.port, ssl_context=context).start()
             except OSError as error:
                 raise HearthlineError(f"cannot listen on supervisor_url {url}: {error}") from error
