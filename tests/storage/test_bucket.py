@@ -32,6 +32,9 @@ class MockS3Server(RawTestServer):
         elif request.method == "PUT":
             self.keys.add(key)
             return web.Response(headers={"ETag": "0"})
+        elif request.method == "HEAD":
+            headers = {"ETag": "0", "Content-Length": "0"}
+            return web.Response(status=200 if key in self.keys else 404, headers=headers)
         elif request.method == "DELETE" and key in self.keys:
             self.keys.remove(key)
             return web.Response(status=204)

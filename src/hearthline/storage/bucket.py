@@ -10,6 +10,7 @@ import contextlib
 import os
 import re
 from collections.abc import AsyncGenerator, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
 from pathlib import Path
 from typing import TYPE_CHECKING
@@ -22,6 +23,7 @@ from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.storage.bucket_versions import ObjectVersions
 
 if TYPE_CHECKING:
     from obstore.store import S3Config
@@ -61,6 +63,9 @@ class Bucket:
             },
             retry_config={"max_retries": 2, "retry_timeout": _RESPONSE_TIMEOUT},
         )
+        timeout_s = _RESPONSE_TIMEOUT.total_seconds()
+        self._versions = ObjectVersions(config, pool_id, timeout_s, _CONCURRENT_DELETIONS)
+        self._version_executor = ThreadPoolExecutor(_CONCURRENT_DELETIONS)  # apart from disk I/O
 
     async def upload_blob(self, path: Path, digest: Digest, round_number: int) -> None:
         """Store the file at `path`. The request's signature covers its bytes."""
@@ -114,17 +119,26 @@ class Bucket:
         return [number for number in numbers if number is not None]
 
     async def delete_round(self, round_number: int) -> None:
-        """Delete the updates of `round_number`."""
+        """Delete the updates of `round_number` permanently."""
 
         async def delete_update(marker: str) -> None:
-            for key in (_build_key(marker.rpartition("/")[2], round_number), marker):
-                with contextlib.suppress(FileNotFoundError):  # Amazon answers 204, others 404
-                    await self._store.delete_async(key)
+            await self._delete_object(_build_key(marker.rpartition("/")[2], round_number))
+            await self._delete_object(marker)
 
         with _convert_errors():
             prefix = f"rounds/{round_number}"
             async for page in obstore.list(self._store, prefix, chunk_size=_CONCURRENT_DELETIONS):
                 await asyncio.gather(*(delete_update(item["path"]) for item in page))
+
+    async def _delete_object(self, key: str) -> None:
+        """Delete `key` with all its versions, which a plain deletion would only hide."""
+        with contextlib.suppress(FileNotFoundError):
+            if (await self._store.head_async(key))["version"] is None:
+                await self._store.delete_async(key)
+            else:
+                await asyncio.get_running_loop().run_in_executor(
+                    self._version_executor, self._versions.delete_versions, key
+                )
 
     async def _list_objects(self, digest: Digest) -> dict[str, int]:
         """Return the size of each object of `digest` by its key, the latest object first."""
