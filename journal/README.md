@@ -32,6 +32,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [The coordinators' share of the last seconds](pipelined-appends.md)
 - [Locking leaves without waiting for backups](prefix-lock.md)
 - [One state machine for versions 2 and 3](protocol-version-3.md)
+- [Model exports that are correct or do not load](exports.md)
 - [Overlapping exports of ranges](range-exports.md)
 - [From the last reveal to the stored model](range-sums.md)
 - [Refunding diluted pay](refunds.md)

@@ -1,5 +1,6 @@
 """Finds a base model's files and copies them into a pool."""
 
+import json
 import math
 import shutil
 from pathlib import Path
@@ -10,6 +11,7 @@ from safetensors import SafetensorError, safe_open
 from hearthline.client.assets import BASE_FILE_PATTERN
 from hearthline.model.corpus.sources import check_not_pointer
 from hearthline.model.hub import access_hub
+from hearthline.model.library_errors import explain_library_errors
 from hearthline.model.presets import PRESETS, get_preset_directory
 from hearthline.pool.files import create_temporary_file, move_to_store, write_to_store
 from hearthline.protocol.errors import HearthlineError
@@ -20,6 +22,8 @@ _FILE_PATTERNS = [_WEIGHT_PATTERN, "model.safetensors.index.json", "config.json"
 _FILE_PATTERNS += ["generation_config.json", "tokenizer*", "special_tokens_map.json", "vocab.*"]
 _FILE_PATTERNS += ["added_tokens.json", "merges.txt", "chat_template.*", "*.model", "*.tiktoken"]
 _FILE_PATTERNS += ["tekken.json", "*processor_config.json", "adapter_config.json"]
+_NAMED_TEMPLATE_PATTERN = "additional_chat_templates/*.jinja"
+_NESTED_PATTERNS = ["*/*.safetensors", "*/*.json", "*/*.txt", "*/*.model", "*/*.tiktoken"]
 
 
 def locate_model(model: str, revision: str | None) -> tuple[str, Path]:
@@ -38,7 +42,10 @@ def locate_model(model: str, revision: str | None) -> tuple[str, Path]:
         "downloading it from the Hugging Face Hub failed"
     ):
         directory = snapshot_download(
-            model, revision=revision, allow_patterns=_FILE_PATTERNS, ignore_patterns="*/*"
+            model,
+            revision=revision,
+            allow_patterns=[*_FILE_PATTERNS, _NAMED_TEMPLATE_PATTERN],
+            ignore_patterns=_NESTED_PATTERNS,
         )
     return f"{model}@{Path(directory).name}", Path(directory)
 
@@ -74,7 +81,24 @@ def store_base_files(
     if chat_template:
         base_files.pop("chat_template.json", None)
         base_files["chat_template.jinja"] = write_to_store(chat_template.encode(), public_directory)
+    elif any(directory.glob(_NAMED_TEMPLATE_PATTERN)):
+        base_files.pop("chat_template.jinja", None)  # it would take precedence
+        config = _inline_chat_templates(directory)
+        base_files["tokenizer_config.json"] = write_to_store(config, public_directory)
     return base_files
+
+
+def _inline_chat_templates(directory: Path) -> bytes:
+    """Return tokenizer_config.json with all named templates: base files have no subdirectory."""
+    default_path = directory / "chat_template.jinja"
+    paths = {"default": default_path} if default_path.exists() else {}
+    paths |= {path.stem: path for path in sorted(directory.glob(_NAMED_TEMPLATE_PATTERN))}
+    with explain_library_errors(f"cannot read the chat templates in {directory}"):
+        config = json.loads((directory / "tokenizer_config.json").read_bytes())
+        config["chat_template"] = [
+            {"name": name, "template": path.read_text("utf-8")} for name, path in paths.items()
+        ]
+    return json.dumps(config).encode()
 
 
 def count_parameters(directory: Path) -> int:

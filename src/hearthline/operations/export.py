@@ -6,16 +6,17 @@ from pathlib import Path
 from tempfile import TemporaryDirectory
 
 import msgspec
+from blake3 import blake3
 
 from hearthline.client.assets import AssetCache
 from hearthline.operations.connection import PoolClients
 from hearthline.pool.files import fill_empty_directory
 from hearthline.protocol.crypto import Digest
-from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.genesis import BlobRef, ModelSpec
 
 BASE_SUBDIRECTORY = "base"
 
-_HUB_NAME_PATTERN = re.compile(r"(.+)@([0-9a-f]{40})")
+_HUB_NAME_PATTERN = re.compile(r".+@[0-9a-f]{40}")
 
 
 class ExportResult(msgspec.Struct, frozen=True):
@@ -39,6 +40,8 @@ async def export_model(
 
     Both forms include the tokenizer. An adapter gets a copy of its base model in `base/`.
     """
+    from hearthline.model.export_settings import complete_settings  # imports torch
+
     genesis = connection.info.genesis
     if round_number is None:
         round_number = await connection.find_latest_round()
@@ -46,85 +49,105 @@ async def export_model(
     if round_number:
         model = (await connection.coordinator.get_header(round_number)).model
     assets = AssetCache(connection.storage, genesis, cache_directory)
-    spec, hub_name = genesis.model, _HUB_NAME_PATTERN.fullmatch(genesis.model.name)
+    spec, base_model = genesis.model, None
     with fill_empty_directory(output_directory):
-        base_directory = await assets.fetch_base_directory()
-        # In this order, a killed export loads either correctly or not at all.
+        cached_directory = await assets.fetch_base_directory()
+        base_directory = output_directory.absolute() / BASE_SUBDIRECTORY
+        base_directory.mkdir()
         for name in spec.base_files:
-            if not _is_model_file(name):
-                shutil.copyfile(base_directory / name, output_directory / name)
+            if not (is_merged and _is_weight_file(name)):
+                shutil.copyfile(cached_directory / name, base_directory / name)
+        complete_settings(base_directory)
+        # The file that makes an export loadable comes last, so a killed export does not load.
+        for path in base_directory.iterdir():
+            if not _is_model_file(path.name):
+                shutil.copyfile(path, output_directory / path.name)
         if is_merged:
-            base_model = None
             with TemporaryDirectory(dir=output_directory) as name:
-                await _write_adapter(
-                    connection, model, Path(name), base_directory, str(base_directory)
-                )
-                _write_merged_model(base_directory, Path(name), output_directory)
+                await _write_adapter(connection, model, Path(name), cached_directory)
+                _write_merged_model(cached_directory, Path(name), base_directory, output_directory)
+            shutil.rmtree(base_directory)
         else:
-            copy_path = output_directory.absolute() / BASE_SUBDIRECTORY
-            base_model = spec.name if hub_name else str(copy_path)
-            source = hub_name.groups() if hub_name else [base_model]
-            await _write_adapter(connection, model, output_directory, base_directory, *source)
-            _embed_base_model(base_directory, output_directory)
-    return ExportResult(round_number, model.digest, str(output_directory), base_model)
+            base_model = spec.name if _HUB_NAME_PATTERN.fullmatch(spec.name) else base_directory
+            pinned_directory = _pin_base_directory(base_directory, spec)
+            await _write_adapter(connection, model, output_directory, pinned_directory)
+    return ExportResult(
+        round_number, model.digest, str(output_directory), str(base_model) if base_model else None
+    )
+
+
+def _is_weight_file(name: str) -> bool:
+    return ".safetensors" in name
 
 
 def _is_model_file(name: str) -> bool:
-    """Return whether the base file `name` belongs to the model, and not to its preprocessing."""
-    return ".safetensors" in name or name in ("config.json", "generation_config.json")
+    """Return whether the base file `name` belongs to the model, and not to its preprocessing.
 
-
-def _embed_base_model(base_directory: Path, directory: Path) -> None:
-    """Copy the base model to `base/`, and link its files beside the adapter.
-
-    transformers prefers such files to the name in adapter_config.json, whose revision it ignores,
-    and so loads `directory` after a move. PEFT resolves a path against the working directory only.
+    Beside an adapter, transformers would load these files as the whole model if PEFT is missing.
     """
-    shutil.copytree(base_directory, directory / BASE_SUBDIRECTORY, copy_function=shutil.copyfile)
-    for path in base_directory.iterdir():
-        if _is_model_file(path.name):
-            try:
-                (directory / path.name).symlink_to(Path(BASE_SUBDIRECTORY, path.name))
-            except OSError:  # the file system has no symbolic links
-                shutil.copyfile(path, directory / path.name)
+    return _is_weight_file(name) or name in ("config.json", "generation_config.json")
+
+
+def _pin_base_directory(base_directory: Path, spec: ModelSpec) -> Path:
+    """Return a path to `base_directory` that an export of another base model cannot reuse.
+
+    An adapter names its base by an absolute path, which outlives a move. A hub name is no
+    substitute: transformers ignores its revision, and the hub lacks the pool's stop tokens.
+    """
+    digest = blake3(msgspec.json.encode(spec.base_files, order="sorted")).hexdigest(8)
+    path = base_directory.with_name(f"{BASE_SUBDIRECTORY}-{digest}")
+    try:
+        path.symlink_to(BASE_SUBDIRECTORY, target_is_directory=True)
+    except OSError:  # the file system has no symbolic links
+        shutil.copytree(base_directory, path)
+    return path
 
 
 async def _write_adapter(
-    connection: PoolClients,
-    model: BlobRef,
-    directory: Path,
-    base_directory: Path,
-    base_model: str,
-    revision: str | None = None,
+    connection: PoolClients, model: BlobRef, directory: Path, base_directory: Path
 ) -> None:
+    from hearthline.model.multimodal import add_checkpoint_names
+
     spec, path = connection.info.genesis.model, directory / "adapter_model.safetensors"
     await connection.storage.download_blob(model, path)
-    targets: tuple[str, ...] | str = spec.target_modules
-    if "text_config" in msgspec.json.decode((base_directory / "config.json").read_bytes()):
-        from hearthline.model.multimodal import add_checkpoint_names  # imports torch
-
-        targets = add_checkpoint_names(base_directory, path) or targets
     # PEFT's own serialization orders target_modules differently in every process.
     config = {
         "peft_type": "LORA",
         "task_type": "CAUSAL_LM",
-        "base_model_name_or_path": base_model,
-        "revision": revision,
+        "base_model_name_or_path": str(base_directory),
         "r": spec.rank,
         "lora_alpha": spec.alpha,
-        "target_modules": targets,
+        "target_modules": add_checkpoint_names(base_directory, path) or spec.target_modules,
     }
-    text = msgspec.json.format(msgspec.json.encode(config)) + b"\n"
-    (directory / "adapter_config.json").write_bytes(text)
+    config_path = directory / "adapter_config.json"
+    config_path.write_bytes(msgspec.json.format(msgspec.json.encode(config)) + b"\n")
+    shutil.copymode(config_path, path)  # safetensors ignores the umask
 
 
-def _write_merged_model(base_directory: Path, adapter_directory: Path, directory: Path) -> None:
+def _write_merged_model(
+    base_directory: Path, adapter_directory: Path, settings_directory: Path, directory: Path
+) -> None:
     """Merge in float32: rounding to 16 bits would erase much of a small adapter."""
-    from peft import PeftModel  # exporting an adapter needs no torch
+    from peft import PeftModel
+    from transformers import GenerationConfig
 
+    from hearthline.model.export_settings import declare_merged_weights
     from hearthline.model.multimodal import get_checkpoint_class
     from hearthline.model.network import load_base_model
 
     base = load_base_model(base_directory, get_checkpoint_class(base_directory))
-    model = PeftModel.from_pretrained(base, str(adapter_directory))
-    model.merge_and_unload().save_pretrained(directory)
+    model = PeftModel.from_pretrained(base, str(adapter_directory)).merge_and_unload()
+    # Saving refuses generation settings that loading accepts.
+    model.generation_config = GenerationConfig()  # type: ignore[no-untyped-call]
+    saved_directory = adapter_directory / "merged"
+    model.save_pretrained(saved_directory)
+    config_path = settings_directory / "config.json"
+    if model.config.model_type != msgspec.json.decode(config_path.read_bytes())["model_type"]:
+        config_path = saved_directory / "config.json"  # only the language model was loaded
+    declare_merged_weights(config_path)
+    for path in saved_directory.iterdir():
+        if _is_weight_file(path.name):
+            shutil.copymode(config_path, path)  # safetensors ignores the umask
+            path.rename(directory / path.name)
+    for path in (settings_directory / "generation_config.json", config_path):
+        path.rename(directory / path.name)

@@ -174,7 +174,7 @@ def fill_empty_directory(path: Path) -> Iterator[None]:
         yield
     except BaseException:
         for child in path.iterdir():
-            shutil.rmtree(child) if child.is_dir() else child.unlink()
+            shutil.rmtree(child) if child.is_dir() and not child.is_symlink() else child.unlink()
         if not existed:
             path.rmdir()
         raise
