@@ -18,10 +18,9 @@ from devtools.faults.network import VirtualNetwork
 BENCH = [sys.executable, "-m", "hearthline", "bench"]
 
 
-def run_machines(directory, machine_count, bytes_per_s, scenario_options):
-    names = [f"machine-{index}" for index in range(machine_count)]
-    network = VirtualNetwork(directory, names)
-    network.limit_links(bytes_per_s)
+def start_machines(directory, network, scenario_options):
+    """Prepare a run on the hosts of `network`, and return the process of each."""
+    names = network.host_names[1:]
     hosts = ",".join(str(network.get_address(name)) for name in names)
     run = directory / "run"
     subprocess.run([*BENCH, *scenario_options, "prepare", run, "--hosts", hosts], check=True)
@@ -30,8 +29,7 @@ def run_machines(directory, machine_count, bytes_per_s, scenario_options):
         command = ["nsenter", f"--net={network.get_namespace_path(name)}", *BENCH, "machine", run]
         command += [f"--index={index}", f"--data-directory={directory}/data/{name}"]
         processes.append(subprocess.Popen([*command, f"--output-directory={directory}/out/{name}"]))
-    for process in processes:
-        process.wait()
+    return processes
 
 
 def main():
@@ -46,8 +44,10 @@ def main():
     directory = options.directory.absolute()
     directory.mkdir(parents=True)
     with isolate_thread():
-        bytes_per_s = options.link_mbit_s * 10**6 // 8
-        run_machines(directory, options.machines, bytes_per_s, options.scenario_options)
+        network = VirtualNetwork(directory, [f"machine-{i}" for i in range(options.machines)])
+        network.limit_links(options.link_mbit_s * 10**6 // 8)
+        for process in start_machines(directory, network, options.scenario_options):
+            process.wait()
     merge_command = [*BENCH, "merge", directory / "out", "--report", directory / "report.json"]
     sys.exit(subprocess.run(merge_command).returncode)
 

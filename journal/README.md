@@ -6,6 +6,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 ## Protocol version 4
 
 - [Deadlines that storage nodes confirm](confirmed-deadlines.md)
+- [Slow transfers](slow-transfers.md)
 
 ## Protocol version 3
 

@@ -5,6 +5,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from ipaddress import IPv4Address
 from pathlib import Path
+from typing import Literal
 
 from devtools.faults.namespaces import run_command
 
@@ -45,13 +46,17 @@ class VirtualNetwork:
 
     def limit_links(self, bytes_per_s: int, uplink_only_names: Sequence[str] = ()) -> None:
         """Limit both directions of each link to `bytes_per_s`, but one of `uplink_only_names`."""
-        limit = f"root tbf rate {8 * bytes_per_s} burst 70kb latency 50ms".split()
         for name in self.host_names[1:]:
-            downlinks = (
-                [] if name in uplink_only_names else [(CLIENTS, f"port{self._indexes[name]}")]
-            )
-            for host, device in [(name, "eth0"), *downlinks]:
-                run_command(*self._build_prefix(host), "tc", "qdisc", "add", "dev", device, *limit)
+            self.limit_link(name, "up", bytes_per_s)
+            if name not in uplink_only_names:
+                self.limit_link(name, "down", bytes_per_s)
+
+    def limit_link(self, name: str, direction: Literal["up", "down"], bytes_per_s: int) -> None:
+        """Set the rate of one `direction` of the link of node `name`."""
+        port = f"port{self._indexes[name]}"
+        host, device = (name, "eth0") if direction == "up" else (CLIENTS, port)
+        limit = f"root tbf rate {8 * bytes_per_s} burst 70kb latency 50ms".split()
+        run_command(*self._build_prefix(host), "tc", "qdisc", "replace", "dev", device, *limit)
 
     @contextmanager
     def cut_links(self, links: Sequence[Link]) -> Iterator[None]:

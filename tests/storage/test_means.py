@@ -90,6 +90,22 @@ async def test_follower_downloads_the_model_only_if_its_mean_is_wrong(proxied_cl
     assert [follower.held_model.velocity is None for follower in followers] == [True, False]
 
 
+async def test_worker_that_moves_after_finality_gets_the_mean_from_its_new_home(cluster):
+    await start_round(cluster, [])
+    mean, tasks = await sum_updates(cluster)
+    await wait_until(lambda: len(cluster.list_holders(mean)) == 3)
+    await finish_round(cluster, tasks, [])
+
+    async def is_final():
+        health = await cluster.client.send_request("storage-0", "GET", "/healthz", dict)
+        return health["phase"] == "final"
+
+    await wait_until(is_final)
+    url = f"{cluster.client.urls['storage-0']}/v1/means/{cluster.round_number}?wait_ms=30000"
+    async with cluster.session.get(url) as response:
+        assert compute_digest(await response.read()) == mean.digest
+
+
 def run_storage_with_request_limit(pool, name):
     means.MAX_MEAN_REQUESTS = 2
     return node.run_storage(pool, name)
@@ -188,7 +204,7 @@ async def run_relaying_node(directory, mean_data):
     )
     mean = BlobRef(compute_digest(MEAN_DATA), len(MEAN_DATA))
     context._status = Mock(round_number=1, final_round_number=0, mean=mean)
-    context.may_finish = asyncio.Event()
+    context.means, context.may_finish = {1: mean}, asyncio.Event()
 
     async def generate_chunks():
         yield mean_data[:-1]

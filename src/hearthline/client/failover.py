@@ -2,6 +2,7 @@
 
 General slowness must not create work, so a second request needs a failure, or a node that stalls
 while others progress. A small budget limits the requests that a wrong guess can add.
+A request stalls if it is silent, or lags by the rule in `transfer_rates`.
 """
 
 import asyncio
@@ -19,8 +20,14 @@ import msgspec
 
 from hearthline.client.retries import compute_backoff_s
 from hearthline.client.timing import DEFAULT_PARAMETERS
+from hearthline.client.transfer_rates import (
+    MIN_SAMPLE_SIZE,
+    RateHistory,
+    TransferComparison,
+    TransferProgress,
+)
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.timing import ABANDON_TIMEOUT_S, REPORT_INTERVAL_S
+from hearthline.timing import ABANDON_TIMEOUT_S, REPORT_INTERVAL_S, STALL_TIMEOUT_S
 
 ResultT = TypeVar("ResultT")
 
@@ -43,7 +50,7 @@ _logger = logging.getLogger(__name__)
 class FailoverPolicy:
     """When to start, repeat and abandon attempts."""
 
-    stall_timeout_s: float  # the least time without progress before the next node is tried
+    stall_timeout_s: float  # the least lag before the next node is tried
     abandon_timeout_s: float = ABANDON_TIMEOUT_S  # without progress; cancels an attempt
     retry_timeout_s: float = 0.0  # for this long, a failed node is tried again after all others
     required_count: int = 1
@@ -61,12 +68,25 @@ class NodeRequest:
     last_progress_s: float = field(default_factory=time.monotonic)
     longest_wait_s: float = 0.0
     is_stalled: bool = False  # the next node is being tried beside it
+    transfer: TransferProgress = field(default_factory=TransferProgress)
+
+    def compute_lag_s(self, now_s: float) -> float:
+        """Return for how long the request has been silent, or behind its minimum rate."""
+        return max(now_s - self.last_progress_s, self.transfer.compute_lag_s(now_s))
+
+    def record_bytes(self, size: int, expected_size: int) -> None:
+        """Record `size` further bytes of a body that has `expected_size`."""
+        self.record_progress()
+        self.transfer.expected_size = expected_size
+        self.transfer.record_bytes(size, time.monotonic())
 
     def record_progress(self, grace_s: float = 0.0) -> None:
-        """Restart both timeouts after `grace_s`, unless an earlier grace period ends later."""
+        """End the silence. With `grace_s`, no timeout runs until that time has passed."""
         now_s = time.monotonic()
-        self.longest_wait_s = max(self.longest_wait_s, now_s - self.last_progress_s)
+        self.longest_wait_s = max(self.longest_wait_s, self.compute_lag_s(now_s))
         self.last_progress_s = max(self.last_progress_s, now_s + grace_s)
+        if grace_s:
+            self.transfer.excuse_lag(now_s + grace_s)
 
 
 class NodeHealth:
@@ -74,6 +94,8 @@ class NodeHealth:
 
     def __init__(self) -> None:
         self.down_names: frozenset[str] = frozenset()
+        self.slow_names: frozenset[str] = frozenset()  # as the log has them
+        self.rates = RateHistory(DEFAULT_PARAMETERS.storage_bytes_per_s)
         self.last_warning_s = -math.inf
         self._retry_tokens = _MAX_RETRY_TOKENS
         self._suspected_until: dict[str, float] = {}
@@ -85,8 +107,11 @@ class NodeHealth:
 
     def record_success(self, request: NodeRequest) -> None:
         """Record that `request` has succeeded."""
+        now_s, transfer = time.monotonic(), request.transfer
         self._suspected_until.pop(request.name, None)
-        self._successes.append((time.monotonic(), request))
+        self._successes.append((now_s, request))
+        if transfer.size >= MIN_SAMPLE_SIZE:
+            self.rates.record_rate(request.name, transfer.compute_rate(now_s))
         self._retry_tokens = min(_MAX_RETRY_TOKENS, self._retry_tokens + _TOKENS_PER_SUCCESS)
 
     def confirm_stall(
@@ -94,17 +119,19 @@ class NodeHealth:
     ) -> bool:
         """Return whether another node may be tried beside `request`, and if so suspect its node."""
         now_s, name = time.monotonic(), request.name
-        idle_s = now_s - request.last_progress_s
-        if idle_s < stall_timeout_s or name in self.down_names:
-            return idle_s >= stall_timeout_s
+        lag_s = request.compute_lag_s(now_s)
+        if name in self.slow_names and lag_s >= STALL_TIMEOUT_S:
+            return True
+        if lag_s < stall_timeout_s or name in self.down_names:
+            return lag_s >= stall_timeout_s
         peer_waits_s = [
             other.longest_wait_s
             for end_s, other in self._successes
-            if end_s > request.last_progress_s and other.name != name
+            if end_s > now_s - lag_s and other.name != name
         ]
-        if idle_s < _STALL_FACTOR * statistics.median_high(peer_waits_s or [stall_timeout_s]):
+        if lag_s < _STALL_FACTOR * statistics.median_high(peer_waits_s or [stall_timeout_s]):
             return False
-        is_faulty = self._suspected_until.get(name, 0) > now_s or idle_s >= _DOWN_TIMEOUT_S
+        is_faulty = self._suspected_until.get(name, 0) > now_s or lag_s >= _DOWN_TIMEOUT_S
         if not (is_urgent or (peer_waits_s and is_faulty)):  # only a guess costs a token
             if self._retry_tokens < 1:
                 return False
@@ -113,17 +140,19 @@ class NodeHealth:
         return True
 
     def sort_nodes(self, names: Iterable[str]) -> list[str]:
-        """Return the distinct `names` in order, with suspected and down nodes last."""
+        """Return the distinct `names` in order, with suspected, slow and down nodes last."""
         return sorted(dict.fromkeys(names), key=self.get_rank)
 
-    def get_rank(self, name: str) -> tuple[bool, bool]:
-        """Return whether the node `name` is down, and whether it is suspected."""
-        return name in self.down_names, self._suspected_until.get(name, 0) > time.monotonic()
+    def get_rank(self, name: str) -> tuple[bool, bool, bool]:
+        """Return whether the node `name` is down, whether it is slow, and whether suspected."""
+        is_suspected = self._suspected_until.get(name, 0) > time.monotonic()
+        return name in self.down_names, name in self.slow_names, is_suspected
 
 
 class FailoverOperation(Generic[ResultT]):
     """Runs `run_attempt` on `names` in order. A stalled attempt keeps running beside the next.
 
+    That hedge is cancelled if it would end later, as when the client's own link is the slow one.
     The nodes of `list_fallback_names` are tried only after all of `names` have failed.
     """
 
@@ -144,6 +173,7 @@ class FailoverOperation(Generic[ResultT]):
         self._health = health
         self._start_s = time.monotonic()
         self._running: dict[asyncio.Task[ResultT], NodeRequest] = {}
+        self._hedges: dict[NodeRequest, tuple[NodeRequest, TransferComparison]] = {}  # by original
         self._results: list[ResultT] = []
         self._succeeded_names: list[str] = []
         self._failures: dict[str, str] = {}  # the latest reason by node, the latest node last
@@ -162,7 +192,7 @@ class FailoverOperation(Generic[ResultT]):
                 wake_s = min(self._check_progress(), self._start_attempts())
                 if self._has_enough_results():
                     return self._results
-                timeout_s = min(wake_s - time.monotonic(), REPORT_INTERVAL_S)
+                timeout_s = min(wake_s - time.monotonic(), STALL_TIMEOUT_S)
                 if self._running:
                     done, _ = await asyncio.wait(
                         self._running, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
@@ -200,6 +230,7 @@ class FailoverOperation(Generic[ResultT]):
     def _check_progress(self) -> float:
         """Mark or abandon stalled attempts, and return the time of the next check."""
         now_s, wake_s, policy = time.monotonic(), math.inf, self._policy
+        self._cancel_useless_hedges(now_s)
         for task, attempt in list(self._running.items()):
             if (idle_s := now_s - attempt.last_progress_s) >= policy.abandon_timeout_s:
                 cancel_task(task)
@@ -209,8 +240,34 @@ class FailoverOperation(Generic[ResultT]):
             attempt.is_stalled = attempt.is_stalled or self._health.confirm_stall(
                 attempt, timeout_s, policy.is_urgent
             )
-            wake_s = min(wake_s, now_s + max(timeout_s - idle_s, timeout_s / _STALL_FACTOR))
+            delay_s = max(timeout_s - attempt.compute_lag_s(now_s), timeout_s / _STALL_FACTOR)
+            wake_s = min(wake_s, now_s + delay_s)
         return wake_s
+
+    def _cancel_useless_hedges(self, now_s: float) -> None:
+        tasks = {attempt: task for task, attempt in self._running.items() if not task.done()}
+        for original, (hedge, comparison) in list(self._hedges.items()):
+            if original not in tasks or hedge not in tasks:
+                del self._hedges[original]
+            elif comparison.is_hedge_useless(now_s):
+                cancel_task(task := tasks.pop(hedge))
+                del self._running[task], self._hedges[original]
+                self._queue.append(hedge.name)  # in case the original becomes silent
+                self._untried_count += 1
+                self._health.rates.record_rate(hedge.name, hedge.transfer.compute_rate(now_s))
+                original.is_stalled = False
+                original.transfer.accept_rate(now_s)
+
+    def _create_request(self, name: str, now_s: float) -> NodeRequest:
+        """Return a request to `name`, as the hedge of a stalled transfer that has none."""
+        attempt = NodeRequest(name)
+        attempt.transfer.min_bytes_per_s = self._health.rates.compute_min_rate(name)
+        for other in self._running.values():
+            if other.is_stalled and other.transfer.size and other not in self._hedges:
+                comparison = TransferComparison(other.transfer, attempt.transfer, now_s)
+                self._hedges[other] = (attempt, comparison)
+                break
+        return attempt
 
     def _start_attempts(self) -> float:
         """Start the attempts that are due, and return the time of the next check."""
@@ -227,7 +284,7 @@ class FailoverOperation(Generic[ResultT]):
                 if now_s < self._backoff_until_s:
                     return min(wake_s, self._backoff_until_s)
                 self._retry_count += 1
-            attempt = NodeRequest(self._queue.popleft())
+            attempt = self._create_request(self._queue.popleft(), now_s)
             self._untried_count = max(0, self._untried_count - 1)
             self._running[asyncio.create_task(self._run_attempt(attempt))] = attempt
             wake_s = now_s + min(policy.stall_timeout_s, policy.abandon_timeout_s)

@@ -11,7 +11,7 @@ from msgspec.json import Decoder
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home_transport import HomeTransport, ResultT
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
-from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
+from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient, collect_chunks
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.timing import (
     DEFAULT_PARAMETERS,
@@ -159,10 +159,16 @@ class HomeClient(HomeTransport):
         return b"".join(pages)
 
     async def fetch_relayed_blob(self, blob: BlobRef, *, is_optional: bool = False) -> Buffer:
-        """Return a verified model or velocity: from the home or, unless optional, any node."""
-        home = StorageClient(self.list_nodes()[:1], session=self._session, timeout_s=0)
+        """Return a verified model or velocity: from the home or its successor.
+
+        If both fail and it is not optional, it comes from any node.
+        """
+        nodes = self.list_nodes()[:2]
+        names = [node.name for node in nodes]
+        client = StorageClient(nodes, session=self._session, timeout_s=0)
+        client.health = self.storage.health
         try:
-            return await home.fetch_blob(BlobRef(blob.digest, blob.size), is_relayed=True)
+            return await client.read_blob(BlobRef(blob.digest, blob.size), collect_chunks, names)
         except RefusedError:
             if is_optional:
                 raise
@@ -206,6 +212,8 @@ class HomeClient(HomeTransport):
             self.latest_status, self.opening = status, response.publication.body.opening
             self._clock.observe_clock(response.now_ms, send_ms)
             self.storage.health.down_names = frozenset(status.down_storage_nodes)
+            if self.opening is not None:
+                self.storage.set_declared_rate(self.opening.parameters, status.commit_count)
             urls = response.publication.body.coordinator_urls
             if urls and urls != self._pool.coordinator_urls:
                 self._coordinator.add_urls(urls)

@@ -1,18 +1,26 @@
-"""Chooses a worker's home storage node, and moves to the next one when it fails."""
+"""Chooses a worker's home storage node, and moves to the next one when it fails or is slow."""
 
 import asyncio
 import contextlib
 import itertools
 import logging
+import math
 import time
-from collections.abc import Awaitable, Callable, Coroutine, Sequence
+from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
 import aiohttp
 import msgspec
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import REQUEST_ERRORS, NodeRequest, cancel_task, describe_error
+from hearthline.client.failover import (
+    REQUEST_ERRORS,
+    FailoverOperation,
+    FailoverPolicy,
+    NodeRequest,
+    cancel_task,
+    describe_error,
+)
 from hearthline.client.retries import SYSTEM_RANDOM, compute_backoff_s
 from hearthline.client.sessions import read_response
 from hearthline.client.storage import StorageClient
@@ -28,6 +36,8 @@ ResultT = TypeVar("ResultT")
 _MAX_DOUBLING_COUNT = 4
 _MAX_FAST_HEDGE_COUNT = 6
 _STALL_S_PER_BYTE = 1e-7  # extends the timeout of a body, whose received bytes a retry discards
+_HEDGE_TIMEOUT_SHARE = 1 / 3  # a request without peers is hedged after four times its stall timeout
+_HEDGED_NODE_COUNT = 3  # with the home; one of its successors may be down
 _RACED_NODES_PER_SITE = 2  # one of them may be down
 
 _logger = logging.getLogger(__name__)
@@ -79,9 +89,11 @@ class HomeTransport:
         self._nearest_node: StorageNode | None = None
 
     def list_nodes(self) -> list[StorageNode]:
-        """Return the home and its successors, with those that the log has marked as down last."""
-        down_names = self.storage.health.down_names
-        return sorted(self._nodes, key=lambda node: node.name in down_names)
+        """Return the home and its successors, with those that the log has as slow or down last."""
+        down_names, slow_names = self.storage.health.down_names, self.storage.health.slow_names
+        return sorted(
+            self._nodes, key=lambda node: (node.name in down_names, node.name in slow_names)
+        )
 
     def set_nodes(self, nodes: Sequence[StorageNode]) -> None:
         """Adopt the pool's `nodes`. A change gives new nodes their share of the workers."""
@@ -235,6 +247,68 @@ class HomeTransport:
         timeout_s: float,
         connect_timeout_s: float | None = None,
     ) -> bytes:
+        request = self._open_response(node, path, body, wait_s, timeout_s, connect_timeout_s)
+        async with request as response:
+            if response.content.is_eof():
+                return await response.read()
+            return await self._read_hedged_body(node, response, path, body, timeout_s)
+
+    async def _read_hedged_body(
+        self,
+        node: StorageNode,
+        response: aiohttp.ClientResponse,
+        path: str,
+        body: bytes | None,
+        timeout_s: float,
+    ) -> bytes:
+        """Read `response`. If it lags, also ask the next node, and move there if it wins."""
+        nodes = {item.name: item for item in (node, *self.list_nodes())}
+        errors: dict[str, Exception] = {}
+
+        async def fetch_body(attempt: NodeRequest) -> bytes:
+            if attempt.name == node.name:
+                return await _read_body(attempt, response, timeout_s)
+            data, wait_s = b"", 0.0
+            while not data:  # a long poll has expired
+                request = self._open_response(nodes[attempt.name], path, body, wait_s, timeout_s)
+                async with request as other_response:
+                    data, wait_s = await _read_body(attempt, other_response, timeout_s), timeout_s
+            return data
+
+        async def run_attempt(attempt: NodeRequest) -> tuple[str, bytes | Exception]:
+            try:
+                return attempt.name, await fetch_body(attempt)
+            except REQUEST_ERRORS as error:
+                if not _is_fault_of_node(error):
+                    return attempt.name, error
+                errors[attempt.name] = error
+                raise RefusedError(ErrorCode.UNAVAILABLE, describe_error(error)) from error
+
+        silence_s = timeout_s + (response.content_length or 0) * _STALL_S_PER_BYTE
+        policy = FailoverPolicy(_HEDGE_TIMEOUT_SHARE * silence_s, abandon_timeout_s=math.inf)
+        names = list(nodes)[:_HEDGED_NODE_COUNT]
+        operation = FailoverOperation(names, run_attempt, policy, self.storage.health)
+        try:
+            name, result = (await operation.collect_results(f"the response to {path}"))[0]
+        except RefusedError:
+            raise errors[node.name] from None
+        if name != node.name:
+            _logger.info("%s is slow or has failed; moving to %s", node.url, nodes[name].url)
+            self.set_home(name)
+        if isinstance(result, Exception):
+            raise result
+        return result
+
+    @contextlib.asynccontextmanager
+    async def _open_response(
+        self,
+        node: StorageNode,
+        path: str,
+        body: bytes | None,
+        wait_s: float,
+        timeout_s: float,
+        connect_timeout_s: float | None = None,
+    ) -> AsyncIterator[aiohttp.ClientResponse]:
         if wait_s:
             path += f"{'&' if '?' in path else '?'}wait_ms={round(1000 * wait_s)}"
         request = self._session.request(
@@ -246,22 +320,25 @@ class HomeTransport:
         )
         async with asyncio.timeout(wait_s + timeout_s) as scope, request as response:
             if not response.ok:
-                return await read_response(response)
+                await read_response(response)
             scope.reschedule(None)
-            return await _read_body(response.content, timeout_s)
+            yield response
 
 
-async def _read_body(reader: aiohttp.StreamReader, timeout_s: float) -> bytes:
+async def _read_body(
+    attempt: NodeRequest, response: aiohttp.ClientResponse, timeout_s: float
+) -> bytes:
     """Raise `TimeoutError` if no byte arrives for `timeout_s`.
 
     TCP doubles its retransmission timeout after each loss, so a new connection is then faster.
     """
-    chunks = []
+    reader, chunks = response.content, []
     while not reader.at_eof():
         size = reader.total_bytes
         try:
             async with asyncio.timeout(timeout_s + size * _STALL_S_PER_BYTE):
                 chunks.append((await reader.readchunk())[0])
+            attempt.record_bytes(len(chunks[-1]), response.content_length or 0)
         except TimeoutError:
             if reader.total_bytes == size:  # otherwise only this process was blocked
                 raise

@@ -135,14 +135,14 @@ class StorageClient(StorageTransport):
         Set `is_relayed` for a mean, a model or a base model's file, which every node relays.
         """
         relay_names = self._choose_relays(blob) if is_relayed else []
-        return await self.read_blob(blob, _collect_chunks, relay_names)
+        return await self.read_blob(blob, collect_chunks, relay_names)
 
     async def fetch_preview(self, blob: BlobRef) -> Buffer | None:
         """Return the verified preview `blob`, or None once each of its holders has failed."""
 
         async def run_attempt(attempt: NodeRequest) -> Buffer:
             async with contextlib.aclosing(self._stream_blob(attempt, blob, None, {})) as chunks:
-                return await _collect_chunks(chunks)
+                return await collect_chunks(chunks)
 
         names = self.sort_by_distance(blob.holders)
         policy = FailoverPolicy(STALL_TIMEOUT_S, skips_not_found=True)
@@ -164,7 +164,7 @@ class StorageClient(StorageTransport):
 
     async def fetch_part(self, blob: BlobRef, part: SumPart) -> Buffer:
         """Return the verified bytes of `part` of the sum `blob`."""
-        return await self.read_blob(blob, _collect_chunks, part=part)
+        return await self.read_blob(blob, collect_chunks, part=part)
 
     async def fetch_items(
         self,
@@ -310,7 +310,7 @@ class StorageClient(StorageTransport):
         chunks = []
         async for chunk, _ in response.content.iter_chunks():
             self.byte_count += len(chunk)
-            attempt.record_progress()
+            attempt.record_bytes(len(chunk), size)
             chunks.append(chunk)
         return b"".join(chunks)
 
@@ -329,7 +329,7 @@ class StorageClient(StorageTransport):
                 if size > expected.size:
                     break
                 hasher.update(chunk)
-                attempt.record_progress()
+                attempt.record_bytes(len(chunk), expected.size)
                 yield chunk
         if size != expected.size or hasher.hexdigest() != expected.digest:
             await self.send_request(attempt.name, "POST", f"{path}/scrub", type(None))
@@ -356,5 +356,6 @@ def remove_partial_files(path: Path) -> None:
         partial_path.unlink()
 
 
-async def _collect_chunks(chunks: AsyncIterator[bytes]) -> bytearray:
+async def collect_chunks(chunks: AsyncIterator[bytes]) -> bytearray:
+    """Return the concatenation of `chunks`."""
     return bytearray().join([chunk async for chunk in chunks])

@@ -21,6 +21,7 @@ from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.placement import Placement
 from hearthline.protocol.records import Status
 from hearthline.timing import RESEND_TIMEOUT_S
@@ -75,6 +76,11 @@ class StorageTransport:
             self._storage_version = status.storage_version
         self.round_number = status.round_number
         self.health.down_names = frozenset(status.down_storage_nodes)
+
+    def set_declared_rate(self, parameters: Parameters, client_count: int = 1) -> None:
+        """Expect this client's share of the nodes' links, which `client_count` clients use."""
+        share = min(1.0, self.placement.host_count / max(1, client_count))
+        self.health.rates.declared_bytes_per_s = share * parameters.storage_bytes_per_s
 
     def rank_live_nodes(self, digest: Digest) -> list[str]:
         """Return one node of each host that is not down, starting with the holders of `digest`."""
@@ -164,7 +170,7 @@ class StorageTransport:
             async with contextlib.aclosing(chunks):
                 async for chunk in chunks:
                     yield chunk
-                    attempt.record_progress()
+                    attempt.record_bytes(len(chunk), size)
 
         headers = {"Content-Length": str(size)}
         if message is not None:

@@ -55,6 +55,7 @@ class NodeContext:
         self.opened_parameters: Parameters | None = None  # of the latest round, unless it is lost
         self.opening: RoundOpening | None = None  # of the latest round that the node saw open
         self.velocity: BlobRef | None = None  # with which the latest round opened
+        self.means: dict[int, BlobRef] = {}  # of the latest round with one, even after it is final
         self.build_lock = asyncio.Lock()  # held while the node builds a model
         self.is_build_awaited = False  # the node is to log or to hold the model that it builds
         self.sent_reveals: dict[Hashable, RevealEntry] = {}  # without an outcome; by round and key
@@ -185,6 +186,8 @@ class NodeContext:
         number = status.round_number
         is_new_round = previous is None or previous.round_number != number
         await self.peers.follow_status(status, self.coordinator)
+        if status.mean is not None:
+            self.means = {number: status.mean}
         if is_new_round or not self._keys or self._keys.storage_version < status.storage_version:
             await self._fetch_keys()
         if status.phase is Phase.FINAL:
@@ -201,6 +204,7 @@ class NodeContext:
             self.opening = opening = await self.coordinator.get_opening(number)
             self.parameters, self.velocity = opening.parameters, opening.velocity
             self.opened_parameters = opening.parameters
+            self.peers.set_declared_rate(opening.parameters)
         needs_seeds = status.phase is not Phase.COMMIT and number not in self._seeds
         if needs_seeds and self._keys and self._keys.round_number == number:
             challenge = await self.coordinator.get_challenge(number)

@@ -36,7 +36,6 @@ class MeanSender:
         self._sender = sender
         limit = min(MAX_MEAN_REQUESTS, get_open_file_limit() // 4)
         self._request_limit = ConcurrencyLimit(limit, "requests for the mean")
-        self._means: dict[int, BlobRef] = {}  # of the latest round, even after it is final
         self._packings: dict[Digest, asyncio.Task[BlobRef]] = {}  # of the latest mean
 
     async def send_mean(
@@ -47,9 +46,7 @@ class MeanSender:
         end_s = asyncio.get_running_loop().time() + timeout_s + NODE_TIMEOUT_S / 3
 
         def find_mean(status: Status) -> BlobRef | None:
-            if status.mean is not None:
-                self._means = {status.round_number: status.mean}
-            return self._means.get(round_number) if status.mean or is_over(status) else None
+            return context.means.get(round_number) if status.mean or is_over(status) else None
 
         async def read_chunks(blob: BlobRef, offset: int, end: int) -> AsyncGenerator[Buffer, None]:
             scope.reschedule(None)  # the response has started

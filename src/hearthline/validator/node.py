@@ -155,6 +155,7 @@ async def _serve_rounds(
         number = await follower.wait_for_open_round(served_number)
         try:
             opening = await context.coordinator.get_opening(number)
+            context.storage.set_declared_rate(opening.parameters, len(opening.validators))
             if context.key in opening.validators:
                 with recorder.record_round(number):
                     await create_round(opening).run_until_final()

@@ -1,0 +1,115 @@
+"""Transfers with scripted nodes whose bytes never stop, but would take hours."""
+
+import asyncio
+import contextlib
+from types import SimpleNamespace
+
+import numpy as np
+import pytest
+from aiohttp import web
+
+from hearthline.client import failover, transfer_rates
+from hearthline.client.home import HomeClient
+from hearthline.client.sessions import create_session
+from hearthline.protocol.crypto import compute_digest
+from hearthline.protocol.genesis import BlobRef, StorageNode
+from hearthline.service import create_application, serve_application
+
+DATA = np.random.default_rng(0).bytes(2**18)
+BLOB = BlobRef(compute_digest(DATA), len(DATA))
+DOWNLOADS = {
+    "mean": lambda home: home.wait_for_mean(1),
+    "rows": lambda home: home.fetch_items(BLOB, 0, len(DATA), [0]),
+    "model": lambda home: home.fetch_relayed_blob(BLOB),
+    "velocity": lambda home: home.fetch_relayed_blob(BLOB, is_optional=True),
+    "blob": lambda home: home.storage.fetch_blob(BLOB),
+    "items": lambda home: home.storage.fetch_items(BLOB, 0, len(DATA), [0]),
+}
+
+
+@contextlib.asynccontextmanager
+async def connect_to_nodes(is_slow):
+    """Yield a client of three nodes. Request `index` trickles while `is_slow(index)`."""
+    ports = []
+
+    async def send_data(request):
+        index, offset = len(ports), 0
+        ports.append(request.url.port)
+        response = web.StreamResponse()
+        response.content_length = len(DATA)
+        await response.prepare(request)
+        with contextlib.suppress(ConnectionError):
+            while is_slow(index):
+                await response.write(DATA[offset : (offset := offset + 1)])
+                await asyncio.sleep(0.02)
+            await response.write(DATA[offset:])
+        return response
+
+    async with contextlib.AsyncExitStack() as stack:
+        nodes = []
+        for _ in range(3):
+            application = create_application("storage")
+            application.router.add_route("*", "/v1/{path:.*}", send_data)
+            port = await stack.enter_async_context(serve_application(application, "127.0.0.1:0"))
+            nodes.append(StorageNode(str(port), f"http://127.0.0.1:{port}"))
+        session = await stack.enter_async_context(create_session())
+        yield HomeClient(SimpleNamespace(storage_nodes=nodes), None, session), ports
+
+
+@pytest.mark.parametrize("kind", DOWNLOADS)
+async def test_download_from_a_slow_node_continues_from_another(kind):
+    async with connect_to_nodes(lambda index: index == 0) as (home, ports):
+        assert await asyncio.wait_for(DOWNLOADS[kind](home), 60) == DATA
+        assert ports[0] != ports[-1]
+        if kind in ("mean", "rows"):
+            assert home.list_nodes()[0].name == str(ports[-1])
+
+
+class SharedLink:
+    """Attempts that each move one byte per step, as on a client's own slow link."""
+
+    def __init__(self, size):
+        self.health = failover.NodeHealth()
+        self.started, self.cancelled = [], []
+        self.is_released = asyncio.Event()
+        self._size = size
+
+    async def run_attempt(self, attempt):
+        self.started.append(attempt.name)
+        try:
+            while not self.is_released.is_set():
+                attempt.record_bytes(1, self._size)
+                await asyncio.sleep(0.001)
+        except asyncio.CancelledError:
+            self.cancelled.append(attempt.name)
+            raise
+        return attempt.name
+
+    def start_operation(self, names):
+        policy = failover.FailoverPolicy(0.05, abandon_timeout_s=600)
+        operation = failover.FailoverOperation(names, self.run_attempt, policy, self.health)
+        return asyncio.create_task(operation.collect_results("the item"))
+
+
+async def test_client_with_a_slow_link_keeps_its_first_transfer(monkeypatch):
+    monkeypatch.setattr(transfer_rates, "COMPARISON_S", 0.05)
+    link = SharedLink(10**6)
+    operation = link.start_operation("abc")
+    async with asyncio.timeout(60):
+        while not link.cancelled:
+            await asyncio.sleep(0.01)
+    link.is_released.set()
+    assert await operation == ["a"]
+    assert link.cancelled[0] == "b"
+    assert link.health.rates.compute_min_rate("a") < 1000  # so the next transfer is not hedged
+
+
+async def test_busy_nodes_get_only_the_budget_of_hedges():
+    link = SharedLink(10**6)
+    operations = [link.start_operation(f"{index % 5}{(index + 1) % 5}") for index in range(100)]
+    async with asyncio.timeout(60):
+        while len(link.cancelled) < 8:
+            await asyncio.sleep(0.01)
+    link.is_released.set()
+    await asyncio.gather(*operations)
+    assert len(link.started) == 108
