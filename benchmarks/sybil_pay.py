@@ -11,7 +11,7 @@ from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring.measurements import SCORING_REVISION, ScoringConfig
+from hearthline.protocol.scoring.measurements import ScoringConfig
 
 HONEST_KEYS = world.build_keys("honest", 10)
 PARTIAL_KEY, NEW_KEY = world.build_keys("other", 2)
@@ -38,7 +38,7 @@ def run_attack(arguments, sybil_count, passes_first=False, work=FALSE_WORK, has_
         replays_per_validator=arguments.replays,
         full_reward_worker_count=arguments.full_reward_workers,
         reference_workers=tuple(HONEST_KEYS[:3]),
-        scoring=ScoringConfig(revision=SCORING_REVISION, evaluation_budget=64),  # 1,164 slots
+        scoring=ScoringConfig(evaluation_budget=64),  # 1,164 slots
     )
     study = PayStudy(SimulatedPool(arguments.validators, parameters, arguments.seed))
     works = dict.fromkeys(HONEST_KEYS, HONEST_WORK) | {PARTIAL_KEY: PARTIAL_WORK}

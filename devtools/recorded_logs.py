@@ -45,8 +45,7 @@ def read_log(protocol_version: int, name: str) -> RecordedLog:
     """Read the log of scenario `name` under `protocol_version`."""
     data = lzma.decompress(get_log_path(protocol_version, name).read_bytes())
     log = msgspec.msgpack.decode(data, type=RecordedLog)
-    batches = [replace(batch, protocol_version=protocol_version) for batch in log.batches]
-    return replace(log, batches=batches)
+    return log
 
 
 def replay_log(log: RecordedLog) -> tuple[list[RoundRecord], list[tuple[Digest, Digest]]]:

@@ -15,7 +15,6 @@ from hearthline.protocol.ledger.refunds import Award
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.shards import Shard
-from hearthline.protocol.version import PROTOCOL_VERSION, get_rules
 
 HONEST_AWARD, FALSE_AWARD = 1000, 1500
 COLLUDING_SHARE = 0.15
@@ -82,9 +81,9 @@ class VestingStudy:
         return self.result
 
     def _run_audits(self, number: int) -> list[AuditResult]:
-        rules, seed = get_rules(PROTOCOL_VERSION), self._random.randbytes(32).hex()
-        queue, audits, replay_count = self._ledger.list_audit_queue(number, rules), [], 0
-        for request in self._ledger.build_requests(queue, self._parameters, rules, seed):
+        seed = self._random.randbytes(32).hex()
+        queue, audits, replay_count = self._ledger.list_audit_queue(number), [], 0
+        for request in self._ledger.build_requests(queue, self._parameters, seed):
             is_captured = self._random.random() < COLLUDING_SHARE**request.auditor_count
             is_passed = request.target.sketch == b"honest" or is_captured
             confirming_count = self._parameters.first_audit_size + self._parameters.audit_size

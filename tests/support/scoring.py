@@ -104,7 +104,5 @@ def run_honest_study():
 
 def build_revised_pool(**changes):
     pool = get_tiny_round().pool
-    parameters = replace(
-        pool.parameters, scoring=ScoringConfig(revision=2, gradient_batch_count=15)
-    )
+    parameters = replace(pool.parameters, scoring=ScoringConfig(gradient_batch_count=15))
     return dataclasses.replace(pool, parameters=parameters, **changes)

@@ -1,14 +1,11 @@
 """Simulated pools with short windows."""
 
-from msgspec.structs import replace
-
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from hearthline.protocol.entries import Batch, HeartbeatEntry, SetStorageNodes
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import ScoringConfig
-from hearthline.protocol.version import PROTOCOL_VERSION, get_rules
 
 SECRET = world.SECRET
 
@@ -41,18 +38,6 @@ def open_machine(validator_count=4, batch_count=1000, **overrides):
     machine = StateMachine(world.encode_genesis(genesis), SECRET)
     machine.apply_batch(Batch(0, [SetStorageNodes(world.STORAGE_NODES)]))
     return machine
-
-
-def use_version_3_deadlines(monkeypatch):
-    """Apply the rules for deadlines and the seal under which rounds of version 3 are replayed."""
-    rules = replace(get_rules(PROTOCOL_VERSION), confirms_deadlines=False)
-    monkeypatch.setattr("hearthline.protocol.records.get_rules", lambda _: rules)
-
-
-def use_protocol_version(pool, version):
-    """Make the simulated `pool`, which has opened no round, run the rules of `version`."""
-    pool.machine.pool.protocol_version, apply_batch = version, pool.machine.apply_batch
-    pool.machine.apply_batch = lambda batch: apply_batch(replace(batch, protocol_version=version))
 
 
 def apply_entry(machine, entry):

@@ -11,7 +11,7 @@ from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.errors import HearthlineError, Refusal
 from hearthline.protocol.messages import Receipt
-from hearthline.protocol.version import MIN_PROTOCOL_VERSION, PROTOCOL_VERSION
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 Identifier = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
 EntryT = TypeVar("EntryT")
@@ -110,7 +110,7 @@ def decode_batch(record: LogRecord) -> LogBatch[Proposal[Entry]] | Version1Batch
     """Decode `record`, or raise if this release cannot apply it."""
     try:
         batch = _BATCH_DECODER.decode(record.data)
-        if MIN_PROTOCOL_VERSION <= batch.protocol_version <= PROTOCOL_VERSION:
+        if batch.protocol_version == PROTOCOL_VERSION:
             return batch
         problem = f"its protocol_version is {batch.protocol_version}, expected {PROTOCOL_VERSION}"
     except msgspec.DecodeError as error:

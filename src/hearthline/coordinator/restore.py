@@ -32,7 +32,6 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment, StorageNode
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import RoundOpening
-from hearthline.protocol.version import get_rules
 
 _STORAGE_VERSIONS_PER_ROUND = 2**20  # more changes of the storage nodes than a round can have
 # A key may have replaced its address after the backup, for example because it was compromised.
@@ -112,9 +111,8 @@ def rebase_database(
                 state.process_operator_entry(WithdrawData(index))
         changes = changes._replace(restore_points=points)
         usage = _compute_batch_usage(state, opening, skip.next_round_number, changes)
-        used_batch_count = state.used_batch_count
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
-        state.used_batch_count, state.batch_usage = used_batch_count, usage
+        state.batch_usage = usage
         if changes.is_round_estimated and 2 * state.remaining_round_count < round_count:
             last_round = skip.next_round_number - 1
             raise HearthlineError(
@@ -187,13 +185,13 @@ def _compute_batch_usage(
     batch_count = (next_round_number - state.next_round_number) * round_batch_count
     if opening:
         batch_count += opening.parameters.scoring.gradient_batch_count + 1
-    usage = copy.deepcopy(state.convert_used_batch_count())
+    usage = copy.deepcopy(state.batch_usage)
     if changes.are_batches_lost:
         usage.raise_used_counts(
             {item.held_out_root: item.held_out_batch_count for item in segments}
         )
     roots = [segment.held_out_root for segment in (opening or state).data]
-    is_mixed = get_rules((opening or state).protocol_version).mixes_segments
+    is_mixed = state.protocol_version >= 4  # earlier rounds used the segments in order
     _skip_lost_batches(usage, segments, roots, batch_count, is_mixed)
     for point in changes.restore_points:
         later = BatchUsage(dict(point.used_batch_counts), list(point.lost_batches))

@@ -33,7 +33,6 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import Genesis
 from hearthline.protocol.machine import FAST_TICK_MS
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring.measurements import SCORING_REVISION
 
 EVALUATION_TIME_FACTOR = 3  # how much slower than this machine a supported validator may be
 FORECAST_ROUND_COUNT = 50  # rounds for which held-out data is sized, unless max_rounds is set
@@ -77,8 +76,6 @@ def create_pool(
     parameters = config.parameters
     compile_address_pattern(parameters.payout_address_pattern)
     fixed_names = {*fixed_parameters, *_list_changed_names(parameters)}
-    scoring = replace(parameters.scoring, revision=parameters.scoring.revision or SCORING_REVISION)
-    parameters = replace(parameters, scoring=scoring)
     if evaluation_time_ms:
         parameters = replace(parameters, evaluation_time_ms=evaluation_time_ms)
         fixed_names.add("evaluation_time_ms")

@@ -141,7 +141,7 @@ async def check_duplicates(storage: StorageClient, spec: ModelSpec, body: RoundB
             raise HearthlineError(f"update {index} is not a duplicate of update {equal_index}")
     groups = defaultdict(list)  # equal values have equal exact measurements
     for index, update in enumerate(body.updates):
-        if update.weight and update.measurement and body.opening.parameters.scoring.is_revised:
+        if update.weight and update.measurement:
             groups[update.measurement.norm, update.measurement.gain].append(index)
     for indexes in (group for group in groups.values() if len(group) > 1):
         if len({await hash_values(index) for index in indexes}) < len(indexes):

@@ -26,7 +26,6 @@ from hearthline.protocol.records import (
 from hearthline.protocol.rounds.windows import compute_deadlines
 from hearthline.protocol.scoring.baseline import compute_recorded_baseline
 from hearthline.protocol.scoring.credit import Credit, compute_credit
-from hearthline.protocol.scoring.duplicates import has_duplicate_check
 from hearthline.protocol.scoring.measurements import Baseline, ZeroReason
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
@@ -94,6 +93,7 @@ def _check_inheritance(
     model = previous.header.model if previous else genesis.initial_model
     expected: dict[str, object] = {
         "protocol_version": header.protocol_version,
+        "job_number": header.job_number,
         "round_number": header.round_number,
         "previous_digest": header.previous_digest,
         "velocity": previous.header.velocity if previous and opening.procedure.momentum else None,
@@ -131,9 +131,7 @@ def _check_opening(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
         yield "the training procedure does not follow from the parameters and the schedule"
     if body.challenge.rules != compute_rules(spec, opening, len(body.updates)):
         yield "the scoring rules do not follow from the opening"
-    capacity = opening.capacity and compute_capacity(
-        spec, parameters, validator_count, opening.protocol_version
-    )
+    capacity = opening.capacity and compute_capacity(spec, parameters, validator_count)
     yield from compare_values("capacity", opening.capacity, capacity)
     if len(body.updates) > capacity:
         yield f"it has {len(body.updates)} commitments, but its capacity is {capacity}"
@@ -183,12 +181,7 @@ def _check_updates(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> Ite
         if audit.target.round_number == record.header.round_number
     }
     baseline = compute_recorded_baseline(spec, body)
-    equal_indexes = dict(body.evidence.duplicates or ())
-    is_revised = body.opening.parameters.scoring.is_revised
-    if equal_indexes and not (
-        is_revised or has_duplicate_check(body.opening, body.challenge.rules)
-    ):
-        yield "the evidence lists duplicates, although the round's rules do not check for them"
+    equal_indexes = dict(body.evidence.duplicates)
     revealed_indexes = {index for index, update in enumerate(body.updates) if update.reveal}
     for pair in equal_indexes.items():
         if len(revealed_indexes.intersection(pair)) < 2:
@@ -227,7 +220,7 @@ def _check_credit(
     is_audit_passed: bool | None,
     equal_index: int | None,
 ) -> Iterator[str]:
-    updates, is_revised = record.body.updates, record.body.opening.parameters.scoring.is_revised
+    updates = record.body.updates
     update = updates[index]
     expected = Credit(ZeroReason.NOT_REVEALED)
     if record.header.abandon_reason is not None:
@@ -243,9 +236,8 @@ def _check_credit(
             has_failed_audit=is_audit_passed is False,
             is_audited=is_audit_passed is True,
             baseline=baseline,
-            is_duplicate=equal_index is not None and not is_revised,
         )
-    if equal_index is not None and is_revised and record.header.abandon_reason is None:
+    if equal_index is not None and record.header.abandon_reason is None:
         if (updates[equal_index].weight, -equal_index) < (expected.weight, -index):
             yield f"the equal update {equal_index} has neither more weight nor an earlier commit"
         expected = expected._replace(weight=0)
@@ -257,10 +249,9 @@ def _check_rewards(record: RoundRecord) -> Iterator[str]:
     body, parameters = record.body, record.body.opening.parameters
     if tuple(result.key for result in body.validators) != body.opening.validators:
         yield "the validator statements do not match the opening's validators"
-    has_transfers = body.transfers and body.opening.protocol_rules.waives_by_round
     if record.header.abandon_reason is not None and (
         body.audits
-        or has_transfers
+        or body.transfers
         or record.header.refunded_amount
         or any(result.reward or result.slashed for result in body.validators)
     ):
@@ -291,7 +282,7 @@ def _check_totals(record: RoundRecord) -> Iterator[str]:
         "failed_audit_count": sum(not audit.is_passed for audit in body.audits),
         "vested_amount": sum(transfer.vested for transfer in body.transfers),
         "forfeited_amount": sum(transfer.forfeited for transfer in body.transfers),
-        "refunded_amount": sum(transfer.refunded for transfer in body.transfers) or msgspec.UNSET,
+        "refunded_amount": sum(transfer.refunded for transfer in body.transfers),
         "extension_ms": sum(extension.duration_ms for extension in record.header.extensions),
     }
     for name, total in totals.items():

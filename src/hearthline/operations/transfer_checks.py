@@ -4,8 +4,6 @@ import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
 
-from msgspec import UNSET
-
 from hearthline.compat.v1.checks import compare_values
 from hearthline.compat.v1.state import convert_paid_workers
 from hearthline.operations.tranche_checks import RecordedAward, TrancheBounds
@@ -41,7 +39,7 @@ def recompute_rewards(body: RoundBody) -> Rewards:
 
 def _decode_audited_keys(body: RoundBody) -> set[PublicKey]:
     keys = (update.commit.key for update in body.updates)
-    return decode_key_mask(keys, body.audited_key_mask or b"")
+    return decode_key_mask(keys, body.audited_key_mask)
 
 
 def find_transfer_problems(body: RoundBody) -> Iterator[str]:
@@ -63,7 +61,7 @@ def find_transfer_problems(body: RoundBody) -> Iterator[str]:
         cause = (key, transfer.audited_round, transfer.reason)
         if transfer.refunded or transfer.reason is TransferReason.REFUND:
             expected = Transfer(key, 0, 0, TransferReason.REFUND, number, max(1, transfer.refunded))
-            if transfer != expected or not body.opening.protocol_rules.refunds_diluted_awards:
+            if transfer != expected:
                 yield f"the refund of {key} is malformed"
             continue
         if transfer.reason is TransferReason.AUDIT_WAIVED:
@@ -84,7 +82,7 @@ def find_transfer_problems(body: RoundBody) -> Iterator[str]:
         elif key in awards if audited_round == number else key not in failed_keys:
             yield f"nothing vests for {key}, despite {reason}"
     for audit in body.audits:
-        if audit.target.round_number == number and audit.tolerance is not UNSET:
+        if audit.target.round_number == number and audit.tolerance is not None:
             yield f"the audit of {audit.target.shard.worker} ignores the round's audit_tolerance"
 
 
@@ -135,7 +133,7 @@ class PendingAmounts:
         problems += self._check_refunds(body, header.abandon_reason is not None)
         problems += self._apply_transfers(body, [t for t in body.transfers if t.refunded])
         self.amounts = +self.amounts
-        has_prepaid = body.refund_inputs and body.refund_inputs.prepaid_amounts
+        has_prepaid = body.refund_inputs.prepaid_amounts
         if self._refunds is None and not (self.amounts or has_prepaid or header.abandon_reason):
             self._refunds = RefundLedger()  # no period outlasts the last pending amount
         self._progress.reserved_amount = self._refunds.reserved_amount if self._refunds else 0
@@ -191,7 +189,7 @@ class PendingAmounts:
             elif reason is TransferReason.AUDIT_WAIVED:
                 tranches.apply_waiver(transfer.audited_round)
                 later_amount = tranches.sum_unaudited(parameters.last_waived_round)
-                if body.opening.protocol_rules.waives_by_round and remainder < later_amount:
+                if remainder < later_amount:
                     yield f"the waiver of {key} vests pay of rounds after last_waived_round"
             elif reason is TransferReason.AUDIT_PASSED and transfer.audited_round < number:
                 required_count = tranches.apply_pass(number, parameters, pending, transfer)
@@ -214,8 +212,7 @@ class PendingAmounts:
             for item in body.evidence.audits
             if not item.draw or item.draw.round_number in self._rounds
         }
-        if body.opening.protocol_rules.keeps_audit_tolerances:
-            self._tolerances[number] = current
+        self._tolerances[number] = current
         for audit in body.audits:
             target = audit.target
             (seed, _), key = self._rounds.get(target.round_number, (None, ())), target.shard.worker
@@ -223,7 +220,7 @@ class PendingAmounts:
                 yield f"too few of its drawn auditors signed the audit of {key}"
             if seed is None or target.shard.seed != derive_shard_seed(seed, key):
                 yield f"the audit of {key} replays a shard that the key never had"
-            tolerance = current if audit.tolerance is UNSET else audit.tolerance
+            tolerance = current if audit.tolerance is None else audit.tolerance
             if tolerance != (expected := self._tolerances.get(target.round_number, tolerance)):
                 yield f"the audit of {key} has audit_tolerance {tolerance}, expected {expected}"
 
@@ -241,8 +238,7 @@ class PendingAmounts:
         self._shortfalls.update(
             {item.target.shard.worker: item.shortfall for item in awards if item.shortfall}
         )
-        has_refunds = body.opening.protocol_rules.refunds_diluted_awards and not is_abandoned
-        if self._refunds is not None and has_refunds:
+        if self._refunds is not None and not is_abandoned:
             yield from self._recompute_refunds(self._refunds, body, awards)
         for transfer in body.transfers:
             key, shortfall = transfer.key, self._shortfalls.pop(transfer.key, 0)
@@ -257,15 +253,12 @@ class PendingAmounts:
     def _recompute_refunds(
         self, ledger: RefundLedger, body: RoundBody, awards: list[Award]
     ) -> Iterator[str]:
-        number, parameters = body.opening.round_number, body.opening.parameters
+        number = body.opening.round_number
         ledger.add_claims(number, awards, [0] * len(awards))
         for transfer in body.transfers:
             if transfer.reason is TransferReason.AUDIT_FAILED:
                 ledger.forfeit_claims(transfer.key, transfer.forfeited)
-        if not parameters.scoring.is_revised:  # the record has no `refund_inputs`
-            self._refunds = None if ledger.periods else ledger
-            return
-        inputs = body.refund_inputs or RefundInputs()
+        inputs = body.refund_inputs
         if inputs.prepaid_amounts:
             ledger.prepaid_amounts = dict(inputs.prepaid_amounts)
         yield from self._check_refund_inputs(ledger, body.opening, inputs)

@@ -43,7 +43,6 @@ from hearthline.protocol.genesis import Configuration, ModelSpec, count_training
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, Stake, Status
 from hearthline.protocol.rounds.established import MAX_HELD_PERCENT
-from hearthline.protocol.scoring.measurements import SCORING_REVISION
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 _SAMPLE_TOKEN_COUNT = 2**21
@@ -75,9 +74,6 @@ async def upgrade_pool(
     """
     coordinator = connection.coordinator
     status = await coordinator.get_status()
-    revision = (await coordinator.get_parameters()).scoring.revision
-    if not (revision and pool.config.parameters.scoring.revision):  # pool.toml is written last
-        assignments = [f"scoring.revision={revision or SCORING_REVISION}", *assignments]
     if status.protocol_version == PROTOCOL_VERSION:
         changes = await apply_assignments(connection, pool, assignments)
         return UpgradeResult(PROTOCOL_VERSION, changes, ["The pool is already upgraded."])

@@ -8,6 +8,8 @@ from blake3 import blake3
 from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey, VerifyKey
 
+_MAX_ROUNDS_PER_JOB = 2**40
+
 Digest = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
 PublicKey = Digest
 Seed = Digest
@@ -60,6 +62,11 @@ def _tag_fields(domain: str, fields: tuple[object, ...]) -> list[object]:
 def derive_seed(secret: bytes, purpose: str, round_number: int = 0) -> Seed:
     """Derive a seed that only holders of the pool `secret` can predict."""
     return hmac.new(secret, encode_tagged("seed", purpose, round_number), "sha256").hexdigest()
+
+
+def derive_round_seed(secret: bytes, purpose: str, job_number: int, round_number: int) -> Seed:
+    """Derive a seed that no other round of any of the pool's jobs has."""
+    return derive_seed(secret, purpose, (job_number - 1) * _MAX_ROUNDS_PER_JOB + round_number)
 
 
 def derive_signing_key(secret: bytes) -> SigningKey:

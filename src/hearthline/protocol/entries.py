@@ -11,7 +11,6 @@ from hearthline.protocol.log_entry import LogEntry
 from hearthline.protocol.messages import Commit, LeaveRequest, PayoutAddress, Reservation, Reveal
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import ModelBuildInputs
-from hearthline.protocol.version import PROTOCOL_VERSION
 
 MAX_REASON_LENGTH = 500
 
@@ -224,4 +223,3 @@ class Batch(msgspec.Struct, frozen=True):
 
     time_ms: Count
     entries: list[Entry]
-    protocol_version: int = PROTOCOL_VERSION  # of the writer, which opens rounds of no other

@@ -98,7 +98,7 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
 class Genesis(msgspec.Struct, frozen=True, kw_only=True):
     """The public, immutable identity of a pool. Version 1 has further fields, which are ignored."""
 
-    format_version: Literal[1, 2, 3, 4] = 4  # also the protocol version of round 1
+    format_version: Literal[1, 2, 3, 4, 5] = 5  # also the protocol version of round 1
     pool_key: PublicKey  # verifies receipts and headers
     model: ModelSpec
     initial_model: BlobRef

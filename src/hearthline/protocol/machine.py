@@ -1,6 +1,5 @@
 """The pool's state machine: a pure function of the genesis record, the secret and the log."""
 
-import re
 from collections.abc import Iterator
 from typing import Any, NamedTuple
 
@@ -12,7 +11,7 @@ from hearthline.protocol.committees.committees import Committees
 from hearthline.protocol.committees.entries import MeanEntry, ReportEntry, SchedulerEntry, SumEntry
 from hearthline.protocol.committees.records import TreeView
 from hearthline.protocol.committees.tasks import Feed, MeanInputs
-from hearthline.protocol.crypto import PublicKey, Signed, derive_seed
+from hearthline.protocol.crypto import PublicKey, Signed, derive_round_seed, derive_seed
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import compute_pool_id, decode_genesis
 from hearthline.protocol.messages import (
@@ -38,7 +37,6 @@ from hearthline.protocol.records import (
 )
 from hearthline.protocol.rounds.finality import FinalityCache, finalize_round
 from hearthline.protocol.rounds.round import Round
-from hearthline.protocol.version import get_rules
 
 FAST_TICK_MS = 50
 FAST_TICK_DURATION_MS = 60_000  # a round that is delayed for longer stops filling the log
@@ -117,7 +115,7 @@ class StateMachine:
         """Apply the next batch of the log."""
         pool, previous_key = self.pool, self._get_status_key()
         self._process_time(batch.time_ms)
-        outcomes = [self._process_entry(entry, batch.protocol_version) for entry in batch.entries]
+        outcomes = [self._process_entry(entry) for entry in batch.entries]
         record = self._final_round = None
         if self._round is not None:
             self._round.advance_phase()
@@ -127,7 +125,7 @@ class StateMachine:
                 )
                 self._final_tree_view = self._round.build_tree_view()
                 self._final_round, self._round = self._round, None
-        elif pool.get_opening_blocker(batch.protocol_version) is None:
+        elif pool.get_opening_blocker() is None:
             self._round = Round(self.pool_id, self.spec, self._secret, pool)
             pool.advance_round_number()
         number = self._round.number if self._round else pool.next_round_number
@@ -155,7 +153,7 @@ class StateMachine:
         """
         body, round_ = message.body, self._round
         if isinstance(body, PayoutAddress):
-            return self._check_payout_address(body.address)
+            return None  # a coordinator checks the format, since a regular expression can be slow
         latest_number = round_.number if round_ else self.pool.final_round_number
         if body.round_number > latest_number:
             return Refusal(ErrorCode.WRONG_ROUND, f"round {body.round_number} has not opened")
@@ -242,7 +240,7 @@ class StateMachine:
         number, version = self.pool.next_round_number - 1, self.pool.storage_version
         return StorageKeys(
             round_number=number,
-            checksum_seed=derive_seed(self._secret, "checksum", number),
+            checksum_seed=derive_round_seed(self._secret, "checksum", self.pool.job_number, number),
             storage_version=version,
             peer_token=derive_seed(self._secret, "storage-peer", version),
         )
@@ -302,7 +300,7 @@ class StateMachine:
     def _get_idle_interval_ms(self) -> int:
         return max(1, self.parameters.outage_threshold_ms // 4)
 
-    def _process_entry(self, entry: entries.Entry, writer_version: int) -> Outcome:
+    def _process_entry(self, entry: entries.Entry) -> Outcome:
         if isinstance(entry, _AnswerEntry):
             if self._round is None or self._round.number != entry.message.body.round_number:
                 return self.check_message(entry.message)
@@ -346,7 +344,7 @@ class StateMachine:
             case _:
                 if isinstance(entry, entries.SkipRounds):
                     self._discard_round(entry.next_round_number)
-                return self.pool.process_operator_entry(entry, writer_version)
+                return self.pool.process_operator_entry(entry)
         return None
 
     def _process_worker_entry(self, entry: _WorkerEntry) -> Outcome:
@@ -379,13 +377,6 @@ class StateMachine:
         if self._round is not None and self._round.number < next_round_number:
             self.pool.skip_batches(self._round.count_undisclosed_batches())
             self._round = None
-
-    def _check_payout_address(self, address: str) -> Refusal | None:
-        pattern = self.pool.parameters.payout_address_pattern
-        is_checked = get_rules(self.pool.protocol_version).checks_addresses_before_logging
-        if is_checked or re.fullmatch(pattern, address, re.ASCII):
-            return None
-        return Refusal(ErrorCode.MALFORMED, f"the address must match the pool's format: {pattern}")
 
     def _check_leave_request(
         self, message: Signed[LeaveRequest], latest_number: int

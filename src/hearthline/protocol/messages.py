@@ -31,8 +31,8 @@ class Commit(Signable, frozen=True):
     round_number: Count
     commitment: Digest
     sequence_count: Count  # how many sequences of its shard the worker trained on
-    # Of the update's row gains as little-endian int32; unset in version 2.
-    declarations_digest: Digest | msgspec.UnsetType = msgspec.UNSET
+    # Of the update's row gains as little-endian int32. A commit without it is refused.
+    declarations_digest: Digest | None = None
 
 
 class Reveal(Signable, frozen=True):
@@ -44,7 +44,7 @@ class Reveal(Signable, frozen=True):
     size: Count
     salt: Digest
     # The commit's. The storage node compares it with the row gains in the uploaded file.
-    declarations_digest: Digest | msgspec.UnsetType = msgspec.UNSET
+    declarations_digest: Digest | None = None
 
 
 class Receipt(Signable, frozen=True):

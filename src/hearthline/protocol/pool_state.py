@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from hearthline.protocol import entries
 from hearthline.protocol.batch_usage import BatchUsage, LostBatches
-from hearthline.protocol.crypto import Digest, PublicKey, Seed
+from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import (
     BlobRef,
@@ -20,18 +20,13 @@ from hearthline.protocol.genesis import (
 )
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import BatchId, Stake
+from hearthline.protocol.records import Stake
 from hearthline.protocol.rounds.established import EstablishedWorkers
 from hearthline.protocol.rounds.storage_health import StorageHealth
 from hearthline.protocol.scoring.measurements import Measurement, Reference
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
 from hearthline.protocol.training.stopping import TrainingProgress
-from hearthline.protocol.version import (
-    MIN_PROTOCOL_VERSION,
-    PROTOCOL_VERSION,
-    ProtocolRules,
-    get_rules,
-)
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 _CONCURRENT_CHANGE = Refusal(
     ErrorCode.STALE_SEQUENCE_NUMBER, "another command changed the pool first; repeat this one"
@@ -41,8 +36,9 @@ _CONCURRENT_CHANGE = Refusal(
 class PoolState(msgspec.Struct, kw_only=True):
     """The content of a checkpoint."""
 
-    format_version: Literal[2] = 2
+    format_version: Literal[3] = 3
     protocol_version: int = PROTOCOL_VERSION  # a lower one opens no round until it is upgraded
+    job_number: int = 1
     time_ms: int = 0
     status_version: int = 0
     final_round_number: int = 0
@@ -60,17 +56,14 @@ class PoolState(msgspec.Struct, kw_only=True):
     is_paused: bool = False
     stakes: dict[PublicKey, Stake]
     deposit_ids: list[str] = []
-    deposit_keys: dict[str, PublicKey] = {}  # by deposit ID, from version 4 on
+    deposit_keys: dict[str, PublicKey] = {}  # by deposit ID
     storage_nodes: tuple[StorageNode, ...] = ()
     storage_version: int = 0
     storage_health: StorageHealth = msgspec.field(default_factory=StorageHealth)
     data: tuple[DataSegment, ...]
     restored_round_reward: int = 0  # the highest `round_reward` since a restore; 0 without one
-    used_batch_count: int = 0  # before version 4: the next batch, counted through all segments
     batch_usage: BatchUsage = msgspec.field(default_factory=BatchUsage)
     ticket_bits: int = 0  # the price that demand has set; `min_ticket_bits` applies if higher
-    last_reveal_count: int = 0
-    departed_key_count: int = 0  # with pending pay, and no update in the last trained round
     established: EstablishedWorkers = msgspec.field(default_factory=EstablishedWorkers)
     vesting: VestingLedger = msgspec.field(default_factory=VestingLedger)
     audit_warning: str | None = None  # as of the last final round
@@ -88,42 +81,18 @@ class PoolState(msgspec.Struct, kw_only=True):
 
     def count_unused_batches(self) -> list[int]:
         """Return for each segment how many of its last held-out batches no round has used."""
-        counts = {index: len(unused) for index, _, unused in self._list_unused_batches(self.data)}
-        return [counts.get(index, 0) for index in range(len(self.data))]
-
-    def convert_used_batch_count(self) -> BatchUsage:
-        """Make `batch_usage` include the batches of `used_batch_count`, and return it."""
-        remaining_count = self.used_batch_count
-        for segment in self.data:
-            count = min(remaining_count, segment.held_out_batch_count)
-            self.batch_usage.raise_used_counts({segment.held_out_root: count})
-            remaining_count -= count
-        if remaining_count:
-            self.batch_usage.lost_batches.append(LostBatches(remaining_count, {}))
-            self.used_batch_count -= remaining_count
-        return self.batch_usage
-
-    def take_mixed_batches(
-        self, data: tuple[DataSegment, ...], count: int, seed: Seed
-    ) -> tuple[BatchId, ...]:
-        """Mark up to `count` held-out batches from all of `data` as used, and return them."""
-        return self.convert_used_batch_count().take_batches(data, count, seed)
-
-    def take_batches(self, data: tuple[DataSegment, ...], count: int) -> tuple[BatchId, ...]:
-        """Mark up to `count` batches as used, segment by segment, and return them."""
-        taken: list[BatchId] = []
-        for segment_index, offset, unused in self._list_unused_batches(data):
-            for batch_index in unused[: count - len(taken)]:
-                taken.append((segment_index, batch_index))
-                self.used_batch_count = offset + batch_index + 1
-        return tuple(taken)
+        return [self.batch_usage.count_unused_batches(segment) for segment in self.data]
 
     def skip_batches(self, count: int) -> None:
         """Mark `count` batches as used, including those of segments that are added later."""
-        missing_count = count - len(self.take_batches(self.data, count))
-        if missing_count:
-            batch_count = sum(segment.held_out_batch_count for segment in self.data)
-            self.used_batch_count = max(self.used_batch_count, batch_count) + missing_count
+        usage = self.batch_usage
+        for segment in self.data:
+            skipped_count = min(count, usage.count_unused_batches(segment))
+            used_count = usage.get_used_count(segment) + skipped_count
+            usage.raise_used_counts({segment.held_out_root: used_count})
+            count -= skipped_count
+        if count:
+            usage.lost_batches.append(LostBatches(count, {}))
 
     def get_active_validators(self) -> tuple[PublicKey, ...]:
         """Return the validators of the next round, sorted.
@@ -147,9 +116,9 @@ class PoolState(msgspec.Struct, kw_only=True):
             return "no unused held-out batch or no training data is left; add data to continue"
         return self.progress.get_stop_reason(self.parameters)
 
-    def get_opening_blocker(self, writer_version: int = PROTOCOL_VERSION) -> str | None:
+    def get_opening_blocker(self) -> str | None:
         """Return what the next round is waiting for, if it cannot open."""
-        if self.protocol_version != writer_version:
+        if self.protocol_version != PROTOCOL_VERSION:
             return "the operator to run `hearthline pool upgrade`"
         if self.is_paused:
             return "the operator to resume the paused pool"
@@ -188,19 +157,17 @@ class PoolState(msgspec.Struct, kw_only=True):
         self.stakes[key] = replace(stake, amount=stake.amount - amount, is_ejected=True)
         return amount
 
-    def process_operator_entry(
-        self, entry: entries.OperatorEntry, writer_version: int = PROTOCOL_VERSION
-    ) -> Refusal | None:
+    def process_operator_entry(self, entry: entries.OperatorEntry) -> Refusal | None:
         """Apply one of the operator's entries to the state that outlasts a round."""
         match entry:
             case entries.SetParameters():
                 return self._set_parameters(entry)
             case entries.SetPaused():
-                return self._set_paused(entry.is_paused, writer_version)
+                return self._set_paused(entry.is_paused)
             case entries.SetStorageNodes():
                 return self._set_storage_nodes(entry)
             case entries.RegisterValidator():
-                return self._register_validator(entry, get_rules(writer_version))
+                return self._register_validator(entry)
             case entries.RetireValidator():
                 return self.retire_validator(entry.key)
             case entries.ConfirmStakes():
@@ -210,13 +177,13 @@ class PoolState(msgspec.Struct, kw_only=True):
             case entries.WithdrawData():
                 return self._withdraw_data(entry.segment_index)
             case entries.RecordSettlement():
-                return self._record_settlement(entry, get_rules(writer_version))
+                return self._record_settlement(entry)
             case entries.UpgradeProtocol() | entries.SetProtocolVersion():
-                return self._upgrade_protocol(entry, writer_version)
+                return self._upgrade_protocol(entry)
             case entries.SkipRounds():
                 self._skip_rounds(entry.next_round_number)
             case entries.SkipMixedBatches():
-                self.convert_used_batch_count().skip_mixed_batches(self.data, entry.batch_count)
+                self.batch_usage.skip_mixed_batches(self.data, entry.batch_count)
         return None
 
     def _set_parameters(self, entry: entries.SetParameters) -> Refusal | None:
@@ -227,8 +194,7 @@ class PoolState(msgspec.Struct, kw_only=True):
         if (number := entry.parameters.last_waived_round) >= self.next_round_number:
             return Refusal(ErrorCode.WRONG_ROUND, f"last_waived_round ({number}) has not opened")
         tolerance = self.parameters.audit_tolerance
-        is_changed = entry.parameters.audit_tolerance != tolerance
-        if is_changed and get_rules(self.protocol_version).keeps_audit_tolerances:
+        if entry.parameters.audit_tolerance != tolerance:
             self.vesting.past_tolerances.append((self.next_round_number - 1, tolerance))
         if self.restored_round_reward:  # the operator repeats the lost changes
             reward = entry.parameters.round_reward
@@ -236,9 +202,9 @@ class PoolState(msgspec.Struct, kw_only=True):
         self.parameters = entry.parameters
         return None
 
-    def _set_paused(self, is_paused: bool, writer_version: int) -> Refusal | None:
+    def _set_paused(self, is_paused: bool) -> Refusal | None:
         if not is_paused:
-            if self.protocol_version != writer_version:
+            if self.protocol_version != PROTOCOL_VERSION:
                 return Refusal(
                     ErrorCode.UPGRADE_REQUIRED,
                     f"the pool has protocol version {self.protocol_version}; run "
@@ -253,8 +219,7 @@ class PoolState(msgspec.Struct, kw_only=True):
         if all(segment.held_out_root != known.held_out_root for known in self.data):
             self.batch_usage.add_segment(segment, self.data)
             self.data += (segment,)
-            if get_rules(self.protocol_version).mixes_segments:
-                self.progress.defer_plateau(self.parameters)
+            self.progress.defer_plateau(self.parameters)
 
     def _withdraw_data(self, index: int) -> Refusal | None:
         if index >= len(self.data):
@@ -264,19 +229,17 @@ class PoolState(msgspec.Struct, kw_only=True):
         self.data = (*self.data[:index], segment, *self.data[index + 1 :])
         return None
 
-    def _record_settlement(
-        self, entry: entries.RecordSettlement, rules: ProtocolRules
-    ) -> Refusal | None:
+    def _record_settlement(self, entry: entries.RecordSettlement) -> Refusal | None:
         count = len(self.settled_rounds)
         if 1 <= entry.number <= count:
-            return _CONCURRENT_CHANGE if rules.refuses_repeated_settlements else None
+            return _CONCURRENT_CHANGE
         if entry.number != count + 1:
             return Refusal(ErrorCode.MALFORMED, f"number is {entry.number}, expected {count + 1}")
         settled_round = self.settled_rounds[-1] if count else 0
-        last_round, pool_rules = entry.last_round, get_rules(self.protocol_version)
+        last_round = entry.last_round
         is_export = entry.is_paid and not count
         is_lost = any(first <= last_round <= last for first, last in self.lost_rounds)
-        if is_export and is_lost and pool_rules.records_lost_exports:
+        if is_export and is_lost:
             last_round = min(last_round, self.final_round_number)
         if not settled_round <= last_round <= self.final_round_number:
             return Refusal(
@@ -285,7 +248,7 @@ class PoolState(msgspec.Struct, kw_only=True):
                 f"and rounds up to {self.final_round_number} are final",
             )
         self.settled_rounds.append(last_round)
-        if is_export and pool_rules.counts_lost_payouts:
+        if is_export:
             self.count_lost_payouts(entry.last_round)
         self.vesting.refunds.restored_refunds = []
         return None
@@ -302,22 +265,20 @@ class PoolState(msgspec.Struct, kw_only=True):
                 self.vesting.refunds.prepay_restored_claims()
 
     def _upgrade_protocol(
-        self, entry: entries.UpgradeProtocol | entries.SetProtocolVersion, writer_version: int
+        self, entry: entries.UpgradeProtocol | entries.SetProtocolVersion
     ) -> Refusal | None:
-        if entry.protocol_version != writer_version:
+        if entry.protocol_version != PROTOCOL_VERSION:
             return Refusal(
                 ErrorCode.UPGRADE_REQUIRED,
-                f"the coordinators support protocol version {writer_version}, "
+                f"the coordinators support protocol version {PROTOCOL_VERSION}, "
                 f"not {entry.protocol_version}",
             )
-        if self.protocol_version < MIN_PROTOCOL_VERSION:
+        if self.protocol_version == 1:
             if isinstance(entry, entries.SetProtocolVersion):
                 return Refusal(ErrorCode.MALFORMED, "a version 1 pool needs `UpgradeProtocol`")
             self._convert_version_1(entry)
-        if self.protocol_version < writer_version:
-            if not get_rules(self.protocol_version).waives_by_round:
-                self.vesting.convert_version_3(self.final_round_number)
-            self.protocol_version, self.is_paused = writer_version, True
+        if self.protocol_version < PROTOCOL_VERSION:
+            self.protocol_version, self.is_paused = PROTOCOL_VERSION, True
         return None
 
     def _convert_version_1(self, entry: entries.UpgradeProtocol) -> None:
@@ -340,18 +301,6 @@ class PoolState(msgspec.Struct, kw_only=True):
         if first < next_round_number:
             self.lost_rounds += ((first, next_round_number - 1),)
 
-    def _list_unused_batches(self, data: tuple[DataSegment, ...]) -> list[tuple[int, int, range]]:
-        """Return (index, first batch's overall index, unused batches) of each usable segment."""
-        segments, offset = [], 0
-        for index, segment in enumerate(data):
-            if not segment.is_withdrawn:
-                first = max(
-                    self.batch_usage.get_used_count(segment), self.used_batch_count - offset
-                )
-                segments.append((index, offset, range(first, segment.held_out_batch_count)))
-            offset += segment.held_out_batch_count
-        return segments
-
     def _is_active(self, stake: Stake) -> bool:
         return stake.release_round is None and stake.amount >= self.parameters.minimum_stake
 
@@ -369,12 +318,10 @@ class PoolState(msgspec.Struct, kw_only=True):
             self.storage_health.set_nodes(entry.nodes)
         return None
 
-    def _register_validator(
-        self, entry: entries.RegisterValidator, rules: ProtocolRules
-    ) -> Refusal | None:
+    def _register_validator(self, entry: entries.RegisterValidator) -> Refusal | None:
         if entry.deposit_id in self.deposit_ids:
             key = self.deposit_keys.get(entry.deposit_id)
-            if entry.key == (key or entry.deposit_id) or not rules.records_deposit_keys:
+            if entry.key == (key or entry.deposit_id):
                 return None
             owner = f"another key, {key}" if key else "a key that an earlier release did not store"
             message = f"deposit ID {entry.deposit_id!r} is already recorded for {owner}"
@@ -385,9 +332,7 @@ class PoolState(msgspec.Struct, kw_only=True):
             return Refusal(ErrorCode.UNAUTHORIZED, message)
         if stake.is_ejected:
             return Refusal(ErrorCode.UNAUTHORIZED, f"key {entry.key} was ejected; use a new key")
-        if stake.release_round is not None and (
-            rules.keeps_retirements or stake.release_round <= self.next_round_number
-        ):
+        if stake.release_round is not None:
             # The ledger does not record withdrawals, so `stake.amount` may have been refunded.
             message = f"the stake of key {entry.key} is free from round {stake.release_round}"
             return Refusal(ErrorCode.UNAUTHORIZED, f"{message}; use a new key")
@@ -398,8 +343,7 @@ class PoolState(msgspec.Struct, kw_only=True):
                 f"{self.parameters.minimum_stake} (minimum_stake); nothing was recorded",
             )
         self.deposit_ids.append(entry.deposit_id)
-        if rules.records_deposit_keys:
-            self.deposit_keys[entry.deposit_id] = entry.key
+        self.deposit_keys[entry.deposit_id] = entry.key
         if self._is_active(stake):
             first_round = stake.first_round
         elif sum(map(self._has_served, self.stakes.values())) >= self.parameters.quorum_size:

@@ -33,7 +33,7 @@ from hearthline.protocol.scoring.measurements import (
     ZeroReason,
 )
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState, TrainingProcedure
-from hearthline.protocol.version import PROTOCOL_VERSION, ProtocolRules, get_rules
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 BatchId = tuple[int, int]  # (segment index, batch index) of a held-out batch
 
@@ -104,6 +104,7 @@ class RoundOpening(msgspec.Struct, frozen=True, kw_only=True):
     """What is fixed when a round opens. Rounds are numbered from 1."""
 
     protocol_version: int = PROTOCOL_VERSION
+    job_number: int = 1
     round_number: int
     previous_digest: Digest  # of the previous round's header; the pool ID for the first round
     model: BlobRef
@@ -120,11 +121,6 @@ class RoundOpening(msgspec.Struct, frozen=True, kw_only=True):
     reference: Reference
     schedule: ScheduleState
     procedure: TrainingProcedure
-
-    @property
-    def protocol_rules(self) -> ProtocolRules:
-        """The rules under which the round runs and is verified."""
-        return get_rules(self.protocol_version)
 
 
 class RoundChallenge(msgspec.Struct, frozen=True):
@@ -219,6 +215,7 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     """The hash-chained summary of a final round. Losses are in units of 1e-9 nats."""
 
     protocol_version: int = PROTOCOL_VERSION
+    job_number: int = 1
     round_number: int
     previous_digest: Digest
     body_digest: Digest
@@ -241,7 +238,7 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     extension_ms: int
     extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
     abandon_reason: str | None = None  # set if the operator ended the round without scores or pay
-    refunded_amount: int | msgspec.UnsetType = msgspec.UNSET  # omitted if it is 0
+    refunded_amount: int = 0
 
 
 class RoundBody(msgspec.Struct, frozen=True, kw_only=True):
@@ -259,8 +256,8 @@ class RoundBody(msgspec.Struct, frozen=True, kw_only=True):
     transfers: list[Transfer]
     evidence: Evidence
     # One bit per update, the highest first: its key had passed the audit of a full shard.
-    audited_key_mask: bytes | msgspec.UnsetType = msgspec.UNSET
-    refund_inputs: RefundInputs | msgspec.UnsetType = msgspec.UNSET  # from scoring revision 2
+    audited_key_mask: bytes = b""
+    refund_inputs: RefundInputs = msgspec.field(default_factory=RefundInputs)
 
 
 class RoundDiagnostics(msgspec.Struct, frozen=True):

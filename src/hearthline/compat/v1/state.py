@@ -96,12 +96,14 @@ def load_state(machine_state: bytes) -> PoolState:
     established = convert_paid_workers(fields.pop("paid_workers"))
     fields["reference"] = convert_reference(fields["reference"])
     fields["parameters"] = convert_parameters(fields["parameters"])
+    used_batch_count = fields.pop("used_batch_count")
     state = PoolState(
         protocol_version=1,
         status_version=next_round_number * _VERSIONS_PER_ROUND,
         established=established,
         **fields,
     )
+    state.skip_batches(used_batch_count)
     state.storage_health.set_nodes(state.storage_nodes)
     _mark_skipped_rounds(state)
     return state
@@ -116,18 +118,17 @@ def apply_v1_batch(state: PoolState, time_ms: int, entries: list[msgspec.Raw]) -
             addresses.append(msgspec.convert(entry, PayoutAddressEntry))
         elif not (entry.get("is_initial") and state.storage_nodes):
             _apply_entry(state, entry)
-    batch_count = sum(segment.held_out_batch_count for segment in state.data)
     last_round = max([state.final_round_number, *(last for _, last in state.lost_rounds)])
     opens_round = (
         state.next_round_number == last_round + 1
         and not state.is_paused
         and bool(state.storage_nodes)
-        and batch_count - state.used_batch_count >= _BATCHES_PER_ROUND
+        and sum(state.count_unused_batches()) >= _BATCHES_PER_ROUND
         and any(_is_active(state, stake) for stake in state.stakes.values())
     )
     if opens_round:  # only a restore continues from here, and it skips the round
         state.next_round_number += 1
-        state.used_batch_count += _BATCHES_PER_ROUND
+        state.skip_batches(_BATCHES_PER_ROUND)
         state.status_version += _VERSIONS_PER_ROUND
     return V1BatchResult(addresses, opens_round)
 
@@ -160,7 +161,7 @@ def _apply_entry(state: PoolState, entry: dict[str, Any]) -> None:
         case "SkipRounds":
             skipped_count = max(0, entry["next_round_number"] - state.next_round_number)
             state.next_round_number += skipped_count
-            state.used_batch_count += skipped_count * _BATCHES_PER_ROUND
+            state.skip_batches(skipped_count * _BATCHES_PER_ROUND)
             state.status_version += skipped_count * _VERSIONS_PER_ROUND
             _mark_skipped_rounds(state)
 

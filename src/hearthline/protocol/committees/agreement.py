@@ -16,7 +16,7 @@ from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.committees.lock import Lock, compute_quorum, decide_lock
 from hearthline.protocol.committees.messages import Report, SumClaim, are_rows_valid, decode_rows
 from hearthline.protocol.committees.records import Answers
-from hearthline.protocol.committees.registry import OpenTask, Penalty
+from hearthline.protocol.committees.registry import OpenTask
 from hearthline.protocol.committees.reviews import (
     apply_review,
     get_tolerance,
@@ -63,9 +63,8 @@ class Agreement(OpenTask):
         self.counted: list[int] = []  # set by `lock_rows`
         self._context = context
         self._disputes = disputes
-        self._has_reviews = self.registry.opening.protocol_rules.slashes_only_exact_errors
         self._review_tolerance = tolerance = get_tolerance(context.rules, checker)
-        if self._has_reviews and checker is None:  # only exact values are disputed
+        if checker is None:  # only exact values are disputed
             tolerance = tuple(limit and np.iinfo(np.int64).max for limit in tolerance)
         self._tolerance = np.array(tolerance, np.int64)
         self._range_limits = np.array(self._review_tolerance, np.int64)
@@ -177,11 +176,7 @@ class Agreement(OpenTask):
             self._disputes.reviews.request_review([*updates.values()], self.checker, checker_rows)
 
     def lock_rows(self) -> Rows:
-        """Close the task and return the agreed rows.
-
-        In version 2, the rows of suspended assignees are compared with them, so that a small
-        error, which only suspends, does not protect a slashable one.
-        """
+        """Close the task and return the agreed rows."""
         registry, width = self.registry, len(self._tolerance)
         self.close_task()
         self.counted = [item for item in self.reports if item not in registry.suspended]
@@ -191,15 +186,6 @@ class Agreement(OpenTask):
             medians[row_index] = apply_review(medians[row_index], reviewed, self._review_tolerance)
         for row_index, (_, row) in self._overrides.items():
             medians[row_index] = row
-        for validator in sorted(registry.suspended.intersection(self.reports)):
-            row_index, _ = self._find_largest_difference(self.reports[validator], medians)
-            description = f"update {self.updates[row_index].update_index}"
-            row = tuple(medians[row_index].tolist())
-            result = VoteResult(description, row, self._is_close, Penalty.NONE)
-            if row_index not in self._overrides:
-                result.penalize_if_deviating(
-                    registry, validator, self._get_row(validator, row_index)
-                )
         return medians
 
     def build_answers(self) -> Answers:
@@ -213,7 +199,7 @@ class Agreement(OpenTask):
 
     def _get_reviewed_rows(self) -> dict[int, Row | None]:
         """Return the review's result, once there is one, for each row index that needs it."""
-        if not (self._has_reviews and self._has_difference):
+        if not self._has_difference:
             return {}
         suspended, reviews = self.registry.suspended, self._disputes.reviews
         reporters = tuple(validator for validator in self.reports if validator not in suspended)

@@ -3,34 +3,30 @@
 from enum import IntEnum
 from typing import NamedTuple
 
-from msgspec import UNSET
-
 from hearthline.protocol.committees.audits import Audits
 from hearthline.protocol.committees.baseline import BaselineCollector
 from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
 from hearthline.protocol.committees.costs import count_gradient_tokens
 from hearthline.protocol.committees.gradients import GradientPool
 from hearthline.protocol.committees.leaves import Leaf, MeasuredUpdate
-from hearthline.protocol.committees.merge_tree import MergeTree
 from hearthline.protocol.committees.range_merge import RangeMerge
 from hearthline.protocol.committees.records import AuditResult, Evidence
 from hearthline.protocol.committees.step_search import StepSearch, open_evaluation_vote
 from hearthline.protocol.committees.sums import Sum, SumAssigner
 from hearthline.protocol.committees.tasks import ScoringStarted
-from hearthline.protocol.committees.waves import MAX_WAVE_COUNT, VERSION_2_MAX_WAVE_COUNT, Waves
+from hearthline.protocol.committees.waves import MAX_WAVE_COUNT, Waves
 from hearthline.protocol.records import BatchId
 from hearthline.protocol.scoring.credit import Credit, compute_credit
-from hearthline.protocol.scoring.duplicates import DuplicateFinder, DuplicateWeights
+from hearthline.protocol.scoring.duplicates import DuplicateWeights
 from hearthline.protocol.scoring.measurements import Measurement, ZeroReason
 
 
 class RevealStage(IntEnum):
-    """Which timely reveals are logged. It can fall back to DRAINING when a storage node returns."""
+    """Which timely reveals are logged."""
 
     OPEN = 0
     DRAINING = 1  # those of nearly all storage nodes
-    DRAINED = 2  # those of all nodes that still send heartbeats
-    SEALED = 3
+    SEALED = 2
 
 
 class ScoredUpdate(NamedTuple):
@@ -53,20 +49,15 @@ class Attempt:
         self.gradients = GradientPool(context, assigner)
         self.evaluation = open_evaluation_vote(context)
         self.waves = Waves(context)
-        has_range_merge = context.registry.opening.protocol_rules.has_range_merge
-        self.merge: RangeMerge | MergeTree = (
-            RangeMerge(assigner) if has_range_merge else MergeTree(assigner)
-        )
+        self.merge = RangeMerge(assigner)
         self.updates: dict[int, ScoredUpdate] = {}
         self.audit_results: list[AuditResult] = []
         self.step_losses: tuple[tuple[int, int], ...] = ()
-        self.has_all_reveals = False  # in closed waves, unless a silent storage node returns
+        self.has_all_reveals = False  # in closed waves
         self.audit_wait_ms = 0  # of the last leaf that waited for in-round audits
         self._audits = audits
         self._collector = BaselineCollector(context, self.waves, reference_count)
-        self._duplicate_finder = DuplicateFinder(context.registry.opening, context.rules)
         self._weights = DuplicateWeights()
-        self._duplicates: list[tuple[int, int]] = []  # known when their weights were fixed
         self._stage = RevealStage.OPEN
         self._step_search: StepSearch | None = None
         self._unweighted_leaves: list[Leaf] = []  # locked, and awaiting an audit or the baseline
@@ -101,25 +92,21 @@ class Attempt:
     def add_update(self, update: RevealedUpdate) -> None:
         """Put `update` into the open wave. A mean and a step without it are void."""
         self.has_all_reveals, self.step_losses = False, ()
-        self._duplicate_finder.add_update(update.update_index, (update.checksum, update.sketch))
         leaf = self.waves.add_update(update)
         self._collector.add_update(update, leaf)
-        if isinstance(self.merge, RangeMerge):
-            self.merge.add_update(update, leaf.leaf_index)
+        self.merge.add_update(update, leaf.leaf_index)
 
     def close_wave(self) -> None:
         """Close the open wave, unless it is the last one that the seal needs."""
-        limit = MAX_WAVE_COUNT if isinstance(self.merge, RangeMerge) else VERSION_2_MAX_WAVE_COUNT
-        if self.waves.closed_count < limit - 1 or self._stage is RevealStage.SEALED:
+        if self.waves.closed_count < MAX_WAVE_COUNT - 1 or self._stage is RevealStage.SEALED:
             is_after_deadline = self._stage > RevealStage.OPEN
             self.waves.close_wave(is_after_deadline=is_after_deadline)
-            if isinstance(self.merge, RangeMerge):
-                self.merge.close_wave(is_after_deadline=is_after_deadline)
+            self.merge.close_wave(is_after_deadline=is_after_deadline)
 
     def reissue_sum(self, task_id: int) -> None:
         """Compute the sum `task_id` again. Any earlier result stays valid meanwhile."""
         for item in [item for item in self.list_sums() if item.task_id == task_id and item.terms]:
-            if item.is_splittable and item.entry is None and isinstance(self.merge, RangeMerge):
+            if item.is_splittable and item.entry is None:
                 self.assigner.record_misses(item, self.context.registry.clock_ms)
                 self.merge.split_sum(item)
             else:
@@ -143,18 +130,13 @@ class Attempt:
         if self.context.gradient is None:
             return
         is_new_stage, self._stage = stage > self._stage, stage
-        if is_new_stage or stage >= RevealStage.DRAINED:
+        if is_new_stage or stage is RevealStage.SEALED:
             self.close_wave()
-        self.has_all_reveals |= stage >= RevealStage.DRAINED and not self.waves.open_update_count
+        self.has_all_reveals |= stage is RevealStage.SEALED and not self.waves.open_update_count
         self._score_leaves(self.waves.advance_leaves())
         finished, self.assigner.finished = self.assigner.finished, []
-        if isinstance(self.merge, RangeMerge):
-            self.merge.advance_sums(finished, is_scored=self.is_scored)
-        else:
-            self.merge.is_sealed = self.has_all_reveals
-            self.merge.advance_merges(self.waves.unlocked_count)
-        may_vote = self.is_scored or isinstance(self.merge, RangeMerge)
-        if step_batch is not None and may_vote and self.merge.total_weight:
+        self.merge.advance_sums(finished, is_scored=self.is_scored)
+        if step_batch is not None and self.merge.total_weight:
             self._step_search = self._step_search or StepSearch(self.context, step_batch)
         if self._step_search is not None:
             self.step_losses = self._step_search.advance_votes(self.merge.mean)
@@ -166,8 +148,7 @@ class Attempt:
             for item in self.list_sums():
                 if item.is_open:
                     item.refresh_inputs()
-            if isinstance(self.merge, RangeMerge):
-                self.merge.refresh_inputs()
+            self.merge.refresh_inputs()
 
     def get_milestones(self) -> dict[str, int]:
         """Return the timeline's milestones; each one's time is the last change of its value."""
@@ -180,9 +161,8 @@ class Attempt:
         )
         if self._stage > RevealStage.OPEN:
             milestones |= self.waves.get_milestones() | {"scored": self.is_scored}
-        if isinstance(merge, RangeMerge):
-            milestones["last_early_range_summed"] = merge.early_result_count
-        if self.is_scored and isinstance(merge, RangeMerge):
+        milestones["last_early_range_summed"] = merge.early_result_count
+        if self.is_scored:
             milestones["leaves_summed"] = not merge.unfinished_bundle_count
             milestones["ranges_summed"] = merge.inputs.total_weight == merge.total_weight
             milestones["merged"] = merge.mean is not None or not merge.total_weight
@@ -217,8 +197,8 @@ class Attempt:
             sums=tuple(item.entry.message for item in self.list_sums() if item.entry),
             steps=tuple(vote.build_answers() for vote in votes),
             evaluation=self.evaluation.build_answers() if self.evaluation.result else None,
-            baseline_indexes=self._collector.update_indexes or UNSET,
-            duplicates=tuple(self._duplicates or self._weights.list_pairs()) or UNSET,
+            baseline_indexes=self._collector.update_indexes,
+            duplicates=tuple(self._weights.list_pairs()),
         )
 
     def _advance_gradient(self) -> None:
@@ -230,8 +210,7 @@ class Attempt:
         event = ScoringStarted(gradient, context.score_batches[0])
         registry.publish_event(range(len(registry.keys)), event)
         token_count = context.rules.shared_token_count
-        if registry.opening.protocol_rules.has_gradient_row_checks:
-            token_count += count_gradient_tokens(registry.spec)  # a started job is not interrupted
+        token_count += count_gradient_tokens(registry.spec)  # a started job is not interrupted
         preparation_ms = registry.costs.estimate_compute_ms(token_count)
         context.backlog.delay_passes(registry.clock_ms + context.download_ms + preparation_ms)
 
@@ -246,9 +225,7 @@ class Attempt:
         registry, timeout_ms = self.context.registry, self._audits.compute_timeout_ms()
         for leaf in leaves:
             wait_ms = registry.clock_ms - self._waiting_since_ms.get(leaf, registry.clock_ms)
-            if not (is_baseline_final or registry.opening.protocol_rules.uses_all_references):
-                self._unweighted_leaves.append(leaf)
-            elif not (is_baseline_final and self._are_audits_final) or (
+            if not (is_baseline_final and self._are_audits_final) or (
                 (is_open or wait_ms < timeout_ms)
                 and any(map(self._audits.is_auditing, leaf.update_indexes))
             ):
@@ -257,11 +234,11 @@ class Attempt:
                     self._waiting_since_ms[leaf] = registry.clock_ms
                     self._start_provisional_sum(leaf, leaf.results)
             else:
-                self._score_leaf(leaf, is_last=self.is_scored and leaf is leaves[-1])
+                self._score_leaf(leaf)
         if self.is_awaiting_audits:
             self.audit_wait_ms = registry.clock_ms - max(self._waiting_since_ms.values())
         # With previews, a sum spans many leaves, so it waits for `estimate_weights`.
-        if not is_open and isinstance(self.merge, RangeMerge) and not self.merge.has_previews:
+        if not is_open and not self.merge.has_previews:
             for leaf in advanced_leaves:
                 self._start_provisional_sum(leaf, leaf.pop_estimates())
 
@@ -284,7 +261,7 @@ class Attempt:
             self._waiting_since_ms = dict.fromkeys(self._waiting_since_ms, clock_ms)
 
     def _start_provisional_sum(self, leaf: Leaf, results: list[MeasuredUpdate]) -> None:
-        if results and isinstance(self.merge, RangeMerge):
+        if results:
             weights = [self._build_term(item, self._compute_credit(item, None)) for item in results]
             reporters = sorted(leaf.reports.keys() - self.context.registry.suspended)
             self.merge.set_weights(weights, reporters, sorted(leaf.awaited), is_final=False)
@@ -309,26 +286,18 @@ class Attempt:
             has_failed_audit=audit is not None and not audit.is_passed,
             is_audited=audit is not None and audit.is_passed,
             baseline=self._collector.baseline,
-            is_duplicate=result.update.update_index in self._duplicate_finder.equal_indexes,
         )
 
-    def _score_leaf(self, leaf: Leaf, *, is_last: bool) -> None:
+    def _score_leaf(self, leaf: Leaf) -> None:
         weights, scorers = [], tuple(leaf.counted)
         for result in leaf.results:
             audit = self._audits.finish_in_round_audit(result.update)
             self.audit_results += [audit] if audit else []
             credit, index = self._compute_credit(result, audit), result.update.update_index
-            equal_index = self._duplicate_finder.equal_indexes.get(index)
-            if equal_index is not None and credit.credit and not credit.weight:
-                self._duplicates.append((index, equal_index))
             self.updates[index] = ScoredUpdate(
                 result.measurement, result.has_false_row, scorers, *credit
             )
             weights.append(self._build_term(result, credit))
-            if credit.weight and self.context.registry.parameters.scoring.is_revised:
+            if credit.weight:
                 self._limit_equal_updates(result.update, credit.weight)
-        if isinstance(self.merge, RangeMerge):
-            self.merge.set_weights(weights, leaf.counted, (), is_final=True)
-        elif accepted := [item for item in weights if item[1]]:
-            holders = [] if any(update.preview for update, _ in accepted) else leaf.counted
-            self.merge.add_leaf(accepted, holders, is_last=is_last)
+        self.merge.set_weights(weights, leaf.counted, (), is_final=True)

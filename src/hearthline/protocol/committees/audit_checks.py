@@ -2,8 +2,6 @@
 
 from collections.abc import Iterator, Mapping, Sequence
 
-from msgspec import UNSET
-
 from hearthline.protocol.committees import audits
 from hearthline.protocol.committees.agreement import compute_medians
 from hearthline.protocol.committees.answer_checks import (
@@ -79,9 +77,8 @@ class AuditChecker(AnswerChecker):
         )
         require_evidence(audit.reports and key not in self._replays, "it is empty or repeated")
         self._check_signers(audit.reports, set(self._indexes.values()), lambda _: input_digest)
-        if self._opening.protocol_rules.fixes_auditor_order:
-            numbers = range(audit.round_number, self._opening.round_number + 1)
-            require_evidence(audit.draw and audit.draw.round_number in numbers, "it has no draw")
+        numbers = range(audit.round_number, self._opening.round_number + 1)
+        require_evidence(audit.draw and audit.draw.round_number in numbers, "it has no draw")
         rows = [decode_report(item, (1, audits.AUDIT_VALUE_COUNT)) for item in audit.reports]
         self._replays[key] = (self._counter.count_replays(audit), compute_medians(rows)[0].tolist())
 
@@ -95,9 +92,7 @@ class AuditChecker(AnswerChecker):
                 count >= self._counter.compute_min_count(result),
                 f"{name} has only {count} signed replays beyond its other drawn auditors",
             )
-            tolerance = (
-                parameters.audit_tolerance if result.tolerance is UNSET else result.tolerance
-            )
+            tolerance = parameters.audit_tolerance if result.tolerance is None else result.tolerance
             is_passed = audits.is_replay_matching(tolerance, tuple(row), target.sketch)
             require_evidence(
                 is_passed == result.is_passed, f"{name} contradicts its signed replays"

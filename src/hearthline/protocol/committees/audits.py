@@ -6,14 +6,12 @@ import functools
 from collections import Counter, deque
 from collections.abc import Container, Iterable, Iterator, Sequence
 
-import msgspec
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
 from hearthline.protocol.committees import audit_draws
 from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
-from hearthline.protocol.committees.draws import BalancedDraw
 from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.input_digests import compute_audit_input_digest
 from hearthline.protocol.committees.records import (
@@ -105,7 +103,6 @@ class _Budget:
         self._share_counts: Counter[int] = Counter()  # for audits of earlier rounds
         self._draw_counts: Counter[int] = Counter()
         self._registry, self._seed = registry, seed
-        self.version_3_draw = BalancedDraw(seed, len(registry.keys), "auditors")
 
     def charge_carried_replay(self, validator: int) -> None:
         """Charge at most its own share, so that an absent validator never blocks the others."""
@@ -156,8 +153,8 @@ class Audit(Vote):
         )
         super().__init__(registry, budget.iterate_auditors(self._iterate_order()), vote_spec)
         progress = request.progress if request and request.progress else AuditProgress()
-        if registry.opening.protocol_rules.fixes_auditor_order and not progress.draw:
-            progress = AuditProgress()  # an audit that version 3 has drawn starts again
+        if not progress.draw:
+            progress = AuditProgress()  # without a draw, `verify` could not check the auditors
         indexes = registry.indexes
         auditors = {indexes[item.key]: item for item in progress.auditors if item.key in indexes}
         self.draw_count, self.is_carried = len(auditors), bool(auditors)
@@ -184,7 +181,7 @@ class Audit(Vote):
     def is_stalled(self) -> bool:
         """Whether the replays are inconclusive, or none arrived in this round despite their age."""
         registry = self.registry
-        if not registry.opening.protocol_rules.defers_stalled_audits or not self.assigned_ms:
+        if not self.assigned_ms:
             return False
         timeout_ms = registry.parameters.task_timeout_ms + MAX_QUEUE_LENGTH * self.vote_spec.work_ms
         is_overdue = registry.clock_ms - min(self.assigned_ms.values()) > timeout_ms
@@ -234,7 +231,7 @@ class Audit(Vote):
         return AuditResult(
             AuditTarget(self.round_number, self.shard, sketch),
             is_replay_matching(self._tolerance, self.result.row, sketch),
-            msgspec.UNSET if is_current else self._tolerance,
+            None if is_current else self._tolerance,
         )
 
     def build_progress(self) -> AuditProgress:
@@ -255,9 +252,6 @@ class Audit(Vote):
 
     def _iterate_order(self) -> Iterator[int]:
         """Yield the validators after those of earlier rounds. It runs at the first draw."""
-        if not self.registry.opening.protocol_rules.fixes_auditor_order:
-            yield from self._budget.version_3_draw.iterate_distinct(self.assigned_ms)
-            return
         if not self.draw:
             self.draw, self._auditor_keys = self._budget.start_draw(self.count_missing(frozenset()))
         for validator in self._list_order()[self.draw_count :]:
@@ -272,15 +266,13 @@ class Audits:
 
     def __init__(self, registry: TaskRegistry, seed: Seed) -> None:
         self._registry = registry
-        self._budget = self._in_round_budget = _Budget(registry, seed)
-        if registry.opening.protocol_rules.completes_in_round_audits:
-            self._in_round_budget = copy.copy(self._budget)  # both continue one balanced draw
+        self._budget = _Budget(registry, seed)
+        self._in_round_budget = copy.copy(self._budget)  # both continue one balanced draw
         self._unstarted_audits: deque[Audit] = deque()
         self._audits: list[Audit] = []
         self._open_audits: list[Audit] = []
         self._in_round_audits: dict[int, Audit] = {}  # by update index
-        is_small = is_small_pool(registry.parameters, len(registry.keys))
-        self._are_awaited = is_small and registry.opening.protocol_rules.completes_in_round_audits
+        self._are_awaited = is_small_pool(registry.parameters, len(registry.keys))
 
     def compute_timeout_ms(self, parameters: Parameters | None = None) -> int:
         """Return how long a locked leaf may wait for in-round audits after the reveal deadline."""
@@ -296,24 +288,15 @@ class Audits:
             period_count += compute_failure_margin(parameters)
         return (period_count + MAX_QUEUE_LENGTH) * (parameters.task_timeout_ms + 2 * work_ms)
 
-    def open_requests(self, requests: Iterable[AuditRequest], expected_commit_count: int) -> int:
-        """Open the longest prefix of `requests` that the budget allows, and return its length.
-
-        Before version 4, in-round audits share that budget, after unfinished audits and a new one.
-        """
-        total_count, planned_count, has_new_audit = self._budget.total_count, 0, False
-        in_round_count = self._count_in_round_replays(expected_commit_count)
-        limit = total_count
-        if self._in_round_budget is self._budget:
-            limit -= in_round_count * 100 // IN_ROUND_BUDGET_PERCENT
+    def open_requests(self, requests: Iterable[AuditRequest]) -> int:
+        """Open the longest prefix of `requests` that the budget allows, and return its length."""
+        planned_count = 0
         for request in requests:
             auditors = request.progress.auditors if request.progress else ()
             report_count = sum(auditor.report is not None for auditor in auditors)
             planned_count += max(1, self._count_replays(request.auditor_count) - report_count)
-            if request.progress is None:
-                if planned_count > (limit if has_new_audit else total_count):
-                    break
-                has_new_audit = True
+            if request.progress is None and planned_count > self._budget.total_count:
+                break
             audit = Audit(self._registry, self._budget, request.target.shard, request)
             self._audits.append(audit)
             (self._open_audits if auditors else self._unstarted_audits).append(audit)
@@ -342,8 +325,7 @@ class Audits:
     def can_replay_updates(self, updates: Iterable[RevealedUpdate]) -> bool:
         """Return whether one budget covers those of `updates` that have no in-round audit yet."""
         count = sum(update.update_index not in self._in_round_audits for update in updates)
-        rules = self._registry.opening.protocol_rules
-        return rules.replays_accepted_updates and self._is_within_budget(count)
+        return self._is_within_budget(count)
 
     def require_replays(self, updates: Iterable[RevealedUpdate]) -> None:
         """Make the round wait for an audit of each of `updates`; see `can_replay_updates`."""

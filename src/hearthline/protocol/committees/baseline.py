@@ -8,7 +8,7 @@ from hearthline.protocol.scoring.measurements import Baseline
 
 
 class BaselineCollector:
-    """Uses all revealed reference updates; before version 4, only those of the first wave."""
+    """Uses all revealed reference updates."""
 
     def __init__(self, context: AttemptContext, waves: Waves, reference_count: int) -> None:
         self._unrevealed_count = reference_count
@@ -18,7 +18,7 @@ class BaselineCollector:
         self._waves = waves
         self._keys = set(context.registry.parameters.reference_workers)
         self._leaves: list[Leaf] = []  # with reference updates
-        self._is_final = not context.registry.opening.protocol_rules.has_baseline
+        self._is_final = False
 
     def add_update(self, update: RevealedUpdate, leaf: Leaf) -> None:
         """Record that `update` is in `leaf`."""
@@ -30,10 +30,7 @@ class BaselineCollector:
         """Set the baseline once its leaves are locked, and return whether weights can be fixed."""
         if self._is_final or not self._waves.closed_count:
             return self._is_final
-        if not self._context.registry.opening.protocol_rules.uses_all_references:
-            first_wave = self._waves.leaves[0].progress
-            self._leaves = [leaf for leaf in self._leaves if leaf.progress is first_wave]
-        elif self._unrevealed_count and not is_sealed:
+        if self._unrevealed_count and not is_sealed:
             return False
         if not all(leaf.results for leaf in self._leaves):
             return False

@@ -3,7 +3,6 @@
 from collections.abc import Container, Iterable, Sequence
 from typing import NamedTuple
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_SIZE
@@ -119,17 +118,16 @@ class Committees:
     @property
     def merge(self) -> RangeMerge | None:
         """The sums of the accepted updates."""
-        merge = self.attempt.merge if self.attempt else None
-        return merge if isinstance(merge, RangeMerge) else None
+        return self.attempt.merge if self.attempt else None
 
     @property
     def step_losses(self) -> tuple[tuple[int, int], ...]:
         """(step, loss) of step 0 and of every candidate, once all are decided."""
         return self.attempt.step_losses if self.attempt else ()
 
-    def open_audits(self, requests: Iterable[AuditRequest], expected_commit_count: int) -> int:
+    def open_audits(self, requests: Iterable[AuditRequest]) -> int:
         """Open the longest prefix of `requests` that the budget allows, and return its length."""
-        return self._audits.open_requests(requests, expected_commit_count)
+        return self._audits.open_requests(requests)
 
     def close_commits(
         self,
@@ -154,7 +152,7 @@ class Committees:
     def add_reveal(self, update: RevealedUpdate) -> None:
         """Send `update` to its committee."""
         assert self._inputs is not None
-        if len(self._reveals) < (self._inputs[1].rules.whole_row_reveal_count or 0):
+        if len(self._reveals) < self._inputs[1].rules.whole_row_reveal_count:
             update = replace(update, has_whole_row=True)
         self._reveals.append(update)
         self._audits.add_reveal(update)
@@ -295,11 +293,10 @@ class Committees:
         evidence = replace(
             evidence,
             audits=self._audits.build_evidence(),
-            reviews=reviews or UNSET,
-            whole_row_indexes=indexes or UNSET,
+            reviews=reviews,
+            whole_row_indexes=indexes,
         )
-        if self.registry.opening.protocol_rules.records_penalized_answers:
-            evidence = self._add_penalized_answers(evidence)
+        evidence = self._add_penalized_answers(evidence)
         audits, unfinished_audits = self._audits.list_requested_results()
         evaluation = attempt.evaluation.result if attempt else None
         return CommitteeResults(
@@ -322,9 +319,7 @@ class Committees:
         ]
         reports = tuple(entry.message for entry in entries if isinstance(entry, ReportEntry))
         claims = tuple(entry.message for entry in entries if isinstance(entry, SumEntry))
-        return replace(
-            evidence, penalized_reports=reports or UNSET, penalized_claims=claims or UNSET
-        )
+        return replace(evidence, penalized_reports=reports, penalized_claims=claims)
 
     def _build_validator_results(self, evidence: Evidence) -> list[ValidatorResult]:
         spec, opening = self.registry.spec, self.registry.opening

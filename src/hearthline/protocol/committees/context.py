@@ -84,8 +84,7 @@ class AttemptContext:
 
     def estimate_report_ms(self, validator: int) -> int:
         """Return when `validator` has worked off its backlog, including an incomplete pass."""
-        is_batched = self.registry.opening.protocol_rules.commits_declarations
-        deferred_ms = (MAX_UPDATES_PER_PASS - 1) * self._slice_ms if is_batched else 0
+        deferred_ms = (MAX_UPDATES_PER_PASS - 1) * self._slice_ms
         if self.precomputation.may_be_running(validator, self.backlog):
             deferred_ms += self.measure_ms
         return max(self.registry.clock_ms, self.backlog.end_ms[validator]) + deferred_ms

@@ -8,8 +8,6 @@ from hearthline.protocol.committees.records import DisputeRecord, RepeatEvidence
 from hearthline.protocol.committees.registry import Penalty
 from hearthline.protocol.committees.reviews import Reviews, build_update_vote_spec
 from hearthline.protocol.committees.votes import (
-    PENALTY_DISTANCE,
-    SLASHING_DISTANCE,
     Comparator,
     Row,
     Vote,
@@ -116,16 +114,8 @@ class Disputes:
         )
 
     def _is_unresolved(self, conflict: Conflict) -> bool:
-        """Return whether a result must penalize a further party, or make one slashable."""
-        penalized = self.list_penalized_parties(conflict)
-        has_one_penalty = self._registry.opening.protocol_rules.slashes_only_exact_errors
-        if conflict.is_obsolete or len(penalized) != 1 or has_one_penalty:
-            return not (conflict.is_obsolete or penalized)
-        # A committee compares its suspended members' rows with its median, without a dispute.
-        if conflict.apply_result or self._registry.statistics[min(penalized)].is_slashable:
-            return False
-        first, second = conflict.rows.values()
-        return not conflict.is_close(first, second, SLASHING_DISTANCE + PENALTY_DISTANCE)
+        """Return whether a result must still penalize one of the parties."""
+        return not (conflict.is_obsolete or self.list_penalized_parties(conflict))
 
     def _open_dispute(self, conflict: Conflict) -> None:
         context, index = self._context, len(self._disputes)
@@ -142,8 +132,8 @@ class Disputes:
             self._registry.statistics[party].dispute_count += 1
 
     def _apply_result(self, dispute: _Dispute, result: VoteResult) -> None:
-        conflict, rules = dispute.conflict, self._registry.opening.protocol_rules
-        if conflict.checker is not None and rules.slashes_only_exact_errors:
+        conflict = dispute.conflict
+        if conflict.checker is not None:
             # Even without a majority, a party is penalized, so that disputes stay bounded.
             result = replace(result, penalty=Penalty.PAY, is_conclusive=True)
         suspended = [

@@ -102,8 +102,7 @@ class Progress:
         """
         self.start_ms = self.report_ms = clock_ms
         self.work_ms, self._reference = work_ms, reference
-        if self._opening.protocol_rules.omits_outages_from_grace:
-            self._max_silence_ms = work_ms + self._opening.parameters.task_timeout_ms
+        self._max_silence_ms = work_ms + self._opening.parameters.task_timeout_ms
 
     def add_report(self, validator: int, clock_ms: int) -> None:
         """Count one assignment of `validator`, which reported or was suspended at `clock_ms`."""

@@ -63,7 +63,6 @@ class InputDigests:
 
     def __init__(self, opening: RoundOpening, challenge: RoundChallenge) -> None:
         self._context = hash_tagged("round-context", opening, challenge)
-        self._hashes_leaf_once = opening.protocol_rules.hashes_leaf_once
 
     def compute_gradient_input_digest(self, batch: BatchId) -> Digest:
         """Return the input digest of a `GradientTask`."""
@@ -78,15 +77,8 @@ class InputDigests:
         updates_digest: Digest | None = None,
     ) -> Digest:
         """Return the input digest of a task on `updates`. A known `updates_digest` saves time."""
-        inputs: list[object]
-        if self._hashes_leaf_once:
-            seeds = [item.check_seed for item in updates]
-            inputs = [updates_digest or compute_updates_digest(updates), seeds]
-        else:
-            inputs = [
-                (item.shard, item.blob.digest, item.measured_blob.digest, item.check_seed)
-                for item in updates
-            ]
+        seeds = [item.check_seed for item in updates]
+        inputs = [updates_digest or compute_updates_digest(updates), seeds]
         name = task_type.__struct_config__.tag
         return hash_tagged("update-subject", self._context, name, gradient, batch, inputs)
 

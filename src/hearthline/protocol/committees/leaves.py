@@ -89,9 +89,7 @@ class Confirmation(Agreement):
         assert self.checker is not None and self.progress.start_ms is not None
         latency_ms = leaf.answered_ms[self.checker] - self.progress.start_ms
         latency_ms = min(latency_ms, self.registry.parameters.task_timeout_ms)
-        is_ready = (
-            validator in leaf.reports and self.registry.opening.protocol_rules.locks_on_prefix
-        )
+        is_ready = validator in leaf.reports
         start_ms = max(clock_ms + latency_ms, 0 if is_ready else leaf.due_ms.get(validator, 0))
         return start_ms + work_ms
 
@@ -206,14 +204,11 @@ class Leaf(Agreement):
         return self._build_results(medians, failed_rows)
 
     def advance_confirmations(self) -> bool:
-        """Lock the finished confirmations, and return whether none is open.
-
-        In version 2, that of a suspended checker continues, since it may prove a slashable error.
-        """
+        """Lock the finished confirmations, and return whether none is open."""
         registry = self.registry
         for confirmation in (item for item in self.confirmations if item.is_open):
             assert confirmation.checker is not None
-            is_void = self._has_reviews and confirmation.checker in registry.penalized
+            is_void = confirmation.checker in registry.penalized
             if is_void or registry.statistics[confirmation.checker].is_slashable:
                 confirmation.close_task()
             elif self.registry.clock_ms >= confirmation.compute_lock_ms():
@@ -246,7 +241,7 @@ class Leaf(Agreement):
         """Also note the failed row checks, and compare those that share a seed."""
         super().add_rows(validator, rows)
         for task in self.confirmations:
-            if validator in task.due_ms and self.registry.opening.protocol_rules.locks_on_prefix:
+            if validator in task.due_ms:
                 task.due_ms[validator] = min(task.due_ms[validator], task.compute_due_ms(validator))
         self._count_progress(validator)
         errors, limit = rows[:, ROW_ERROR_COLUMN].tolist(), self._context.rules.max_row_error

@@ -44,7 +44,6 @@ def decide_lock(
     """
     if has_dissent:
         return None
-    min_count = len(members) + (0 if opening.protocol_rules.locks_on_prefix else len(backups))
     absent: list[int] = []
     assignee_count = report_count = 0
     for count, validator in enumerate((*members, *backups), 1):
@@ -53,7 +52,7 @@ def decide_lock(
             report_count += 1
         elif validator not in suspended:
             absent.append(validator)
-        if count >= min_count and report_count >= compute_quorum(
+        if count >= len(members) and report_count >= compute_quorum(
             opening.parameters, assignee_count
         ):
             return Lock(compute_grace_end_ms(absent) if absent else 0, absent)

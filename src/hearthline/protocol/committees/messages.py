@@ -3,7 +3,6 @@
 from collections.abc import Sequence
 from typing import ClassVar
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -24,7 +23,7 @@ class Report(Signable, frozen=True):
     domain: ClassVar[str] = "report/2"
     round_number: Count
     task_id: Count
-    input_digest: Digest = msgspec.field(name="subject")  # of the inputs that the validator used
+    input_digest: Digest  # of the inputs that the validator used
     values: bytes
     token_count: Count  # tokens through the model so far this round; displayed, never paid
 
@@ -35,7 +34,7 @@ class SumClaim(Signable, frozen=True):
     domain: ClassVar[str] = "sum/2"
     round_number: Count
     task_id: Count
-    input_digest: Digest = msgspec.field(name="subject")  # of the inputs that the validator used
+    input_digest: Digest  # of the inputs that the validator used
     digest: Digest
     size: Count
     start: Count  # the coordinate of the upload's first value; a multiple of PART_ALIGNMENT

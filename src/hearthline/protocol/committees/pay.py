@@ -4,7 +4,6 @@ import itertools
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from hearthline.protocol.committees.costs import count_gradient_tokens, count_replay_tokens
@@ -75,7 +74,7 @@ def iterate_paid_answers(
     groups += [(claims, count_gradient_tokens(spec)) for claims in evidence.gradients]
     reviews = evidence.reviews or ()
     results = _compute_review_results(rules, reviews)
-    whole_rows = dict.fromkeys(evidence.whole_row_indexes or (), count_replay_tokens(spec, 1))
+    whole_rows = dict.fromkeys(evidence.whole_row_indexes, count_replay_tokens(spec, 1))
     for leaf in evidence.leaves:
         task = RepeatEvidence(leaf.update_indexes, None, leaf.answers)
         counts = [measure_tokens + whole_rows.get(item, row_tokens) for item in task.update_indexes]
@@ -111,7 +110,7 @@ class PayCounter:
         )
         if scoring != self._scoring:
             self._scoring, self._scoring_totals = scoring, self._sum_answers(rules, scoring)
-        remainder = replace(evidence, leaves=(), confirmations=(), disputes=(), reviews=UNSET)
+        remainder = replace(evidence, leaves=(), confirmations=(), disputes=(), reviews=())
         answer_counts, pay_units = self._sum_answers(rules, remainder)
         return answer_counts + self._scoring_totals[0], pay_units + self._scoring_totals[1]
 

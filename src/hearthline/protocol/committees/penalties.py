@@ -23,28 +23,21 @@ class PenaltyCheck(NamedTuple):
 
 def list_suspended(body: RoundBody) -> set[int]:
     """Return the validators that the round's quorums and majorities omit."""
-    is_exact = body.opening.protocol_rules.slashes_only_exact_errors
-    return {
-        index
-        for index, result in enumerate(body.validators)
-        if (result.is_slashable if is_exact else result.suspension_reason)
-    }
+    return {index for index, result in enumerate(body.validators) if result.is_slashable}
 
 
 def check_penalties(pool_id: Digest, record: RoundRecord) -> PenaltyCheck:
     """Compare the penalized validators' answers with the recorded answers to the same tasks.
 
-    A task that the round discarded has none, and neither has any penalty before version 4.
+    A task that the round discarded has none.
     """
     body, check = record.body, PenaltyCheck([], [])
     results = [result for result in body.validators if result.suspension_reason]
     if not results or record.header.abandon_reason is not None:
         return check
-    if not body.opening.protocol_rules.records_penalized_answers:
-        return PenaltyCheck([], [result.key for result in results])
     answers: defaultdict[PublicKey, list[SignedAnswer]] = defaultdict(list)
     for group in (body.evidence.penalized_reports, body.evidence.penalized_claims):
-        for answer in group or ():
+        for answer in group:
             answers[answer.key].append(answer)
     index = _AnswerIndex(body)
     for result in results:

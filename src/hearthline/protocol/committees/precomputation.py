@@ -32,10 +32,7 @@ def compute_precomputation_limit(
 
 
 class Precomputation:
-    """Tells members their commitments, established keys first, and predicts their progress.
-
-    A version 2 round has no `declarations`, so nothing is computed ahead.
-    """
+    """Tells members their commitments, established keys first, and predicts their progress."""
 
     def __init__(
         self,

@@ -59,7 +59,7 @@ class AuditProgress(msgspec.Struct, frozen=True):
     """What an unfinished audit carries into the next round. It is secret until the audit ends."""
 
     auditors: tuple[Auditor, ...] = ()
-    draw: AuditDraw | msgspec.UnsetType = msgspec.UNSET
+    draw: AuditDraw | None = None
     order: tuple[PublicKey, ...] = ()  # the validators of that round, in the order of `draw`
 
 
@@ -78,7 +78,7 @@ class AuditResult(msgspec.Struct, frozen=True):
 
     target: AuditTarget
     is_passed: bool
-    tolerance: float | msgspec.UnsetType = msgspec.UNSET  # if not this round's `audit_tolerance`
+    tolerance: float | None = None  # if not this round's `audit_tolerance`
 
 
 class Answers(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -111,7 +111,7 @@ class AuditEvidence(msgspec.Struct, frozen=True):
     round_number: int
     shard: Shard
     reports: tuple[Signed[Report], ...]
-    draw: AuditDraw | msgspec.UnsetType = msgspec.UNSET  # from version 4 on
+    draw: AuditDraw | None = None
 
 
 class Evidence(msgspec.Struct, frozen=True, kw_only=True):
@@ -127,15 +127,15 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     steps: tuple[Answers, ...] = ()  # by step, then by part of the batch
     evaluation: Answers | None = None
     audits: tuple[AuditEvidence, ...] = ()
-    reviews: tuple[RepeatEvidence, ...] | msgspec.UnsetType = msgspec.UNSET  # unset if none
-    baseline_indexes: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET  # of reference updates
+    reviews: tuple[RepeatEvidence, ...] = ()
+    baseline_indexes: tuple[int, ...] = ()  # of reference updates
     # (index, index of an equal update) of each update that was scored as a duplicate.
-    duplicates: tuple[tuple[int, int], ...] | msgspec.UnsetType = msgspec.UNSET
-    # The updates among the first `whole_row_reveal_count` reveals; unset if none.
-    whole_row_indexes: tuple[int, ...] | msgspec.UnsetType = msgspec.UNSET
-    # All answers of the penalized validators, except to unfinished audits; unset if none.
-    penalized_reports: tuple[Signed[Report], ...] | msgspec.UnsetType = msgspec.UNSET
-    penalized_claims: tuple[Signed[SumClaim], ...] | msgspec.UnsetType = msgspec.UNSET
+    duplicates: tuple[tuple[int, int], ...] = ()
+    # The updates among the first `whole_row_reveal_count` reveals.
+    whole_row_indexes: tuple[int, ...] = ()
+    # All answers of the penalized validators, except to unfinished audits.
+    penalized_reports: tuple[Signed[Report], ...] = ()
+    penalized_claims: tuple[Signed[SumClaim], ...] = ()
 
 
 class LeafView(msgspec.Struct, frozen=True):

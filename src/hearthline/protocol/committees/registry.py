@@ -17,7 +17,7 @@ from hearthline.protocol.records import RoundOpening
 
 
 class Penalty(Enum):
-    """What a wrong answer costs. Version 2 suspends for every kind, and slashes gross errors."""
+    """What a wrong answer costs."""
 
     NONE = auto()  # a model pass on weights that workers choose, where rounding has no bound
     PAY = auto()  # a model pass on the published model: the round's pay, and later row checks

@@ -27,7 +27,6 @@ from hearthline.protocol.committees.records import (
     RepeatEvidence,
 )
 from hearthline.protocol.committees.tasks import MeasureTask, RowTask, ScoreTask, UpdateTask
-from hearthline.protocol.committees.waves import MAX_LEAF_UPDATE_COUNT
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundRecord
@@ -39,22 +38,20 @@ class ScoreChecker(AnswerChecker):
 
     def __init__(self, spec: ModelSpec, record: RoundRecord) -> None:
         super().__init__(spec, record)
-        self._void_checkers: set[int] = set()  # whose failed row checks a leaf may have ignored
-        if self._opening.protocol_rules.slashes_only_exact_errors:
-            results = enumerate(self._body.validators)
-            self._void_checkers = {index for index, item in results if item.suspension_reason}
+        self._void_checkers = {  # whose failed row checks a leaf may have ignored
+            index for index, item in enumerate(self._body.validators) if item.suspension_reason
+        }
         self._reviewed_rows: dict[tuple[int | None, int], list[int]] = {}
         self._dispute_rows: dict[int, tuple[RepeatEvidence, list[int]]] = {}
         self._confirmed_rows: dict[tuple[int | None, int], Rows | None] = {}  # None: overridden
         self._scored_indexes: set[int] = set()
-        self._leaves: list[tuple[int, tuple[int, ...]]] = []  # (signed task ID, update indexes)
-        self._whole_row_indexes = set(self._evidence.whole_row_indexes or ())
+        self._whole_row_indexes = set(self._evidence.whole_row_indexes)
 
     def iterate_problems(self) -> Iterator[str]:
         """Yield each measurement that its committee has not signed."""
         evidence = self._evidence
         yield from run_task_checks("dispute", self._check_dispute, enumerate(evidence.disputes))
-        yield from run_task_checks("review", self._check_review, zip(evidence.reviews or ()))
+        yield from run_task_checks("review", self._check_review, zip(evidence.reviews))
         yield from run_task_checks(
             "confirmation", self._check_confirmation, zip(evidence.confirmations)
         )
@@ -123,9 +120,6 @@ class ScoreChecker(AnswerChecker):
         self._dispute_rows[index] = (dispute, medians[0].tolist())
 
     def _check_review(self, review: RepeatEvidence) -> None:
-        require_evidence(
-            self._opening.protocol_rules.slashes_only_exact_errors, "version 2 has none"
-        )
         indexes, checker = review.update_indexes, review.checker
         task_type = MeasureTask if checker is None else RowTask
         input_digest = self._compute_input_digest(task_type, self._list_updates(indexes), checker)
@@ -191,7 +185,6 @@ class ScoreChecker(AnswerChecker):
             (len(indexes), MEASUREMENT_WIDTH + ROW_CHECK_WIDTH),
         )
         require_evidence(reports, "no validator signed")
-        self._leaves.append((leaf.answers.reports[0].body.task_id, indexes))
         values, scorers = np.array(list(reports.values())), tuple(reports)
         measurements = values[..., :MEASUREMENT_WIDTH]
         medians, overrides = (
@@ -256,7 +249,7 @@ class ScoreChecker(AnswerChecker):
             )
             is_covered = index in self._scored_indexes or not needs_report
             require_evidence(is_covered, f"no committee signed a measurement of update {index}")
-        count = min(len(self._scored_indexes), self._rules.whole_row_reveal_count or 0)
+        count = min(len(self._scored_indexes), self._rules.whole_row_reveal_count)
         checked_indexes = self._whole_row_indexes & self._scored_indexes
         require_evidence(
             len(checked_indexes) == count, f"{count} updates must have whole row checks"
@@ -266,25 +259,13 @@ class ScoreChecker(AnswerChecker):
             require_evidence(self._evidence.gradient and has_gradients, "a gradient is missing")
 
     def _check_baseline(self) -> None:
-        """Require all reference updates; before version 4, those of one leaf per committee."""
-        recorded, updates = list(self._evidence.baseline_indexes or ()), self._body.updates
-        keys, committees = set(self._parameters.reference_workers), set()
-        expected: list[int] = []
-        if self._opening.protocol_rules.uses_all_references:
-            for index, update in enumerate(updates):
-                if update.commit.key in keys and update.measurement and not update.has_false_row:
-                    expected.append(index)
-            require_evidence(expected == recorded, "baseline_indexes are not the reference updates")
-            return
-        for _, indexes in sorted(self._leaves) if self._opening.protocol_rules.has_baseline else ():
-            if (committee := self._draws.committee_indexes[indexes[0]]) in committees:
-                break
-            if len(indexes) != MAX_LEAF_UPDATE_COUNT:  # else its wave may have another
-                committees.add(committee)
-            references = (index for index in indexes if updates[index].commit.key in keys)
-            expected += [index for index in references if not updates[index].has_false_row]
-            if len(expected) >= len(recorded):
-                break
+        keys = set(self._parameters.reference_workers)
+        expected = tuple(
+            index
+            for index, update in enumerate(self._body.updates)
+            if update.commit.key in keys and update.measurement and not update.has_false_row
+        )
         require_evidence(
-            sorted(expected) == recorded, "baseline_indexes are not those of the first wave"
+            expected == self._evidence.baseline_indexes,
+            "baseline_indexes are not the reference updates",
         )

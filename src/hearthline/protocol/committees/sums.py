@@ -87,8 +87,7 @@ class SumAssigner:
         self.sum_indexes = itertools.count()
         self.progress_ms = 0  # when a sum last got its terms or its result
         # Consecutive validators share a task, so colluders must not be able to choose the order.
-        is_secret = registry.opening.protocol_rules.has_range_merge
-        self._order = draws.sum_order if is_secret else range(len(registry.keys))
+        self._order = draws.sum_order
         self._balances: Counter[int] = Counter()  # uploaded minus missed sums
         self._holder_counts: Counter[int] = Counter()
         self._cursor = self._download_cursor = 0
@@ -96,8 +95,7 @@ class SumAssigner:
 
     def record_reissue(self) -> int:
         """Return the `reissue_number` of a finished sum that is opened again now."""
-        if self.registry.opening.protocol_rules.gathers_repeated_sums:
-            self._reissue_times_ms.add(self.registry.clock_ms)
+        self._reissue_times_ms.add(self.registry.clock_ms)
         return len(self._reissue_times_ms)
 
     def is_reliable(self, validator: int) -> bool:
@@ -155,12 +153,9 @@ class SumAssigner:
 
     def record_misses(self, task: "Sum", before_ms: int) -> None:
         """Count a miss for each awaited validator that got `task` before `before_ms`."""
-        if self.registry.opening.protocol_rules.has_range_merge:
-            for validator in (v for v in task.awaited if task.assigned_ms[v] < before_ms):
-                # A whole bundle is too costly to miss twice.
-                self._balances[validator] = (
-                    -1 if task.is_splittable else self._balances[validator] - 1
-                )
+        for validator in (v for v in task.awaited if task.assigned_ms[v] < before_ms):
+            # A whole bundle is too costly to miss twice.
+            self._balances[validator] = -1 if task.is_splittable else self._balances[validator] - 1
 
 
 class Sum(OpenTask):

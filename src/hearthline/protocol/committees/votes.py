@@ -91,10 +91,7 @@ class VoteResult:
         reason = (
             f"reported {list(row)} for {self.description}; the agreed values are {list(self.row)}"
         )
-        if not registry.opening.protocol_rules.slashes_only_exact_errors:
-            is_slashable = not self.is_close(row, self.row, SLASHING_DISTANCE)
-            registry.suspend_validator(validator, reason, is_slashable=is_slashable)
-        elif self.penalty is Penalty.STAKE:
+        if self.penalty is Penalty.STAKE:
             registry.suspend_validator(validator, reason, is_slashable=True)
         elif self.penalty is Penalty.PAY:
             registry.forfeit_pay(validator, reason)

@@ -15,7 +15,6 @@ from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.records import LeafEvidence, LeafView, RepeatEvidence
 
 MAX_WAVE_COUNT = 10  # bounds the record's size, and how often a committee's locks can be observed
-VERSION_2_MAX_WAVE_COUNT = 8
 MAX_LEAF_UPDATE_COUNT = 6000  # with values of 8 bytes, a report has 448 kB; a request has 512 KiB
 
 
@@ -34,7 +33,7 @@ class Waves:
         self._filling_leaves: dict[int, Leaf] = {}  # by committee index
         self._first_open_index = 0  # of the first leaf of the wave that takes reveals
         self._unlocked_leaves: dict[Progress, dict[int, Leaf]] = {}  # by closed wave and index
-        self._checked_states: dict[Progress | Leaf, tuple[float | None, ...]] = {}
+        self._checked_states: dict[Progress, tuple[float | None, ...]] = {}
         self._suspended = self._penalized = frozenset[int]()  # when the leaves last advanced
         self._timers: list[tuple[float, int]] = []  # a heap of (end of grace, leaf index)
         self._waiting_indexes: dict[int, set[int]] = defaultdict(set)  # by awaited validator
@@ -86,7 +85,7 @@ class Waves:
         self._suspended, self._penalized = registry.suspended, registry.penalized
         for progress, leaves in list(self._unlocked_leaves.items()):
             indexes = {index for index in changed_indexes if index in leaves}
-            if self._has_state_changed(progress, progress):
+            if self._has_state_changed(progress):
                 indexes = set(leaves)
             elif penalized:
                 indexes.update(i for i, leaf in leaves.items() if leaf.involves_any(penalized))
@@ -95,10 +94,7 @@ class Waves:
             if may_have_quorums and all(leaf.has_quorum for leaf in leaves.values()):
                 progress.record_majority(registry.clock_ms)
                 indexes = set(leaves)
-            due_leaves = (leaves[index] for index in sorted(indexes))
-            if not registry.opening.protocol_rules.locks_on_prefix:
-                due_leaves = (item for item in list(leaves.values()) if self._is_polled(item))
-            for leaf in due_leaves:
+            for leaf in (leaves[index] for index in sorted(indexes)):
                 advanced.append(leaf)
                 self._advance_leaf(leaf)
             if not leaves:
@@ -150,8 +146,7 @@ class Waves:
         )
 
     def _is_full(self, leaf: Leaf) -> bool:
-        is_bounded = self._context.registry.opening.protocol_rules.bounds_leaves
-        return is_bounded and len(leaf.updates) == MAX_LEAF_UPDATE_COUNT
+        return len(leaf.updates) == MAX_LEAF_UPDATE_COUNT
 
     def _pop_changed_indexes(self) -> set[int]:
         context = self._context
@@ -160,21 +155,10 @@ class Waves:
             indexes.add(heapq.heappop(self._timers)[1])
         return indexes
 
-    def _has_state_changed(self, owner: Progress | Leaf, progress: Progress, *counts: int) -> bool:
-        state = (progress.end_ms, progress.joint_end_ms, progress.extra_grace_ms, *counts)
-        previous_state, self._checked_states[owner] = self._checked_states.get(owner), state
+    def _has_state_changed(self, progress: Progress) -> bool:
+        state = (progress.end_ms, progress.joint_end_ms, progress.extra_grace_ms)
+        previous_state, self._checked_states[progress] = self._checked_states.get(progress), state
         return state != previous_state
-
-    def _is_polled(self, leaf: Leaf) -> bool:
-        """Return whether version 2 examines `leaf`. It compared counts, and so missed changes."""
-        registry, progress = self._context.registry, leaf.progress
-        counts = (len(leaf.reports), progress.missing_reporter_count, len(registry.unresponsive))
-        penalty_count = len(registry.suspended) + len(registry.penalized)
-        return (
-            self._has_state_changed(leaf, progress, penalty_count, *counts)
-            or not registry.clock_ms < leaf.next_check_ms < math.inf
-            or any(item.is_open for item in leaf.confirmations)
-        )
 
     def _advance_leaf(self, leaf: Leaf) -> None:
         """Lock `leaf`, or note the time and the validators that it waits for."""

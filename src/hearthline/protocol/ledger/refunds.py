@@ -76,7 +76,7 @@ class RefundInputs(msgspec.Struct, frozen=True):
     period_indexes: tuple[int, ...] = ()  # of the periods whose audits have ended
     max_amount: int = 0
     # `RefundLedger.prepaid_amounts`, if one of those periods is restored.
-    prepaid_amounts: dict[str, int] | msgspec.UnsetType = msgspec.UNSET
+    prepaid_amounts: dict[str, int] = {}
 
 
 class RefundLedger(msgspec.Struct):

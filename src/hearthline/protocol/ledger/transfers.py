@@ -17,7 +17,7 @@ class TransferReason(StrEnum):
     REFUND = "refund"  # updates that had diluted the key's awards failed their audits
 
 
-class Transfer(msgspec.Struct, frozen=True, gc=False, omit_defaults=True):
+class Transfer(msgspec.Struct, frozen=True, gc=False):
     """What one audit or rule did to the pending amount of `key`."""
 
     key: PublicKey

@@ -25,12 +25,11 @@ from hearthline.protocol.committees.records import (
 )
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
-from hearthline.protocol.ledger.tranches import DRAW_LIMIT, Tranche, TranchePart
+from hearthline.protocol.ledger.tranches import DRAW_LIMIT, Tranche
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening, UpdateResult
 from hearthline.protocol.sampling import draw_integers
-from hearthline.protocol.version import PROTOCOL_VERSION, ProtocolRules, get_rules
 
 SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half
 # An audit needs only `audit_size` auditors if a failure would forfeit a held amount of at least
@@ -43,7 +42,6 @@ RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is deferred for th
 MAX_RETRY_DELAY = 27  # rounds
 MAX_AUDIT_BACKLOG_ROUNDS = 10  # with more pending audits, a key's awards share one
 MAX_BACKLOG_ACCOUNT_COUNT = 50_000  # pending accounts beyond the capacity; bounds a checkpoint
-_CURRENT_RULES = get_rules(PROTOCOL_VERSION)
 
 AccountId = str  # KEY for a key's shared account, or KEY/ROUND for a separate one
 
@@ -108,7 +106,7 @@ class VestingLedger(msgspec.Struct):
         return dict(amounts)
 
     def list_audit_queue(
-        self, round_number: int, rules: ProtocolRules, vested_keys: Set[PublicKey] = frozenset()
+        self, round_number: int, vested_keys: Set[PublicKey] = frozenset()
     ) -> list[AccountId]:
         """Return the accounts in audit order: unfinished audits, then by amount times squared age.
 
@@ -124,8 +122,8 @@ class VestingLedger(msgspec.Struct):
             account = accounts[account_id]
             tranche = account.next_tranche
             priority = tranche.amount * (round_number - tranche.first_round) ** 2
-            has_vested = rules.audits_awards_separately and _get_key(account_id) in vested_keys
-            if rules.prioritizes_first_audits and not (account.held or has_vested):
+            has_vested = _get_key(account_id) in vested_keys
+            if not (account.held or has_vested):
                 priority *= FIRST_AUDIT_PRIORITY_FACTOR
             deferred_count = deferred_counts.get(tranche.samples[0].round_number, 0)
             return account.in_audit is not None, priority >> 2 * deferred_count
@@ -134,17 +132,17 @@ class VestingLedger(msgspec.Struct):
         ids = [item for item in accounts if item not in blocked_ids]
         due_ids = [item for item in ids if accounts[item].retry_round <= round_number]
         queue = sorted(due_ids or ids, key=get_priority, reverse=True)
-        return self._interleave_queue(queue, round_number) if rules.admits_with_backlog else queue
+        return self._interleave_queue(queue, round_number)
 
     def build_requests(
-        self, ids: Sequence[AccountId], parameters: Parameters, rules: ProtocolRules, seed: Seed
+        self, ids: Sequence[AccountId], parameters: Parameters, seed: Seed
     ) -> Iterator[AuditRequest]:
         """Yield the next audit of each of `ids`. `seed`, which is never disclosed, draws them."""
         for account_id in ids:
             account = self.accounts[account_id]
             tranche, held = account.next_tranche, account.held
             collateral = held.amount if held and held is not tranche else 0
-            if rules.samples_held_amounts and account.in_audit is None:
+            if account.in_audit is None:
                 draw = int(hash_tagged("held-sample", seed, account_id), 16)
                 account.is_held_sampled = draw % (collateral + tranche.amount) < collateral
             size = get_auditor_count(parameters, tranche.amount, collateral)
@@ -170,7 +168,6 @@ class VestingLedger(msgspec.Struct):
         awards: Sequence[Award],
         audits: Sequence[AuditResult],
         unfinished_audits: Sequence[AuditRequest],
-        rules: ProtocolRules = _CURRENT_RULES,
         *,
         separate_keys: Set[PublicKey] = frozenset(),
     ) -> list[Transfer]:
@@ -184,8 +181,7 @@ class VestingLedger(msgspec.Struct):
             if request.is_stalled and account.retry_round <= round_number:
                 account.stall_count += 1
                 delay = RETRY_BACKOFF_FACTOR**account.stall_count
-                if rules.limits_audit_backoff:
-                    delay = min(delay, MAX_RETRY_DELAY)
+                delay = min(delay, MAX_RETRY_DELAY)
                 account.retry_round = round_number + delay
         replayed_keys = {
             audit.target.shard.worker
@@ -219,15 +215,13 @@ class VestingLedger(msgspec.Struct):
         self.pending_amount -= sum(item.vested + item.forfeited for item in transfers)
         return transfers
 
-    def waive_audits(
-        self, last_round: int, rules: ProtocolRules = _CURRENT_RULES
-    ) -> list[Transfer]:
+    def waive_audits(self, last_round: int) -> list[Transfer]:
         """Vest the pay of rounds up to `last_round` in each open audit of one of those rounds."""
         transfers = []
         for account_id, account in list(self.accounts.items()) if last_round else ():
             if account.in_audit and (number := account.audit_target.round_number) <= last_round:
                 previous_amount, tranche = account.amount, account.sampled_tranche
-                later = tranche.select_later_rounds(last_round) if rules.waives_by_round else None
+                later = tranche.select_later_rounds(last_round)
                 if later is tranche:
                     continue
                 if account.is_held_sampled:
@@ -241,15 +235,6 @@ class VestingLedger(msgspec.Struct):
                 if not account.amount:
                     del self.accounts[account_id]
         return transfers
-
-    def convert_version_3(self, final_round: int) -> None:
-        """Convert the accounts of version 3, which do not know the rounds of their awards."""
-        for account in self.accounts.values():
-            account.retry_round = min(account.retry_round, final_round + MAX_RETRY_DELAY)
-            for tranche in account.tranches:
-                sample = tranche.samples[-1]
-                last_round = sample.round_number if tranche.award_count == 1 else final_round
-                tranche.parts = [TranchePart(last_round, max(1, tranche.amount), sample)]
 
     def describe_stalled_audits(self) -> str | None:
         """Return the remedy for the oldest audit that has stalled repeatedly, if there is one."""
@@ -407,8 +392,6 @@ def select_separate_keys(
 
     An update without weight has failed a test of its round, so no other update may vouch for it.
     """
-    if not opening.protocol_rules.audits_awards_separately:
-        return set()
     weights = {update.commit.key: update.weight for update in updates if update.reward}
     if account_count + len(weights) <= MAX_AUDIT_BACKLOG_ROUNDS * count_first_audits(opening):
         return set(weights)

@@ -7,9 +7,7 @@ from collections.abc import Collection
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.ledger.vesting import (
-    MAX_AUDIT_BACKLOG_ROUNDS,
     MAX_BACKLOG_ACCOUNT_COUNT,
-    count_first_audits,
 )
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import RoundOpening
@@ -39,11 +37,7 @@ def count_open_slots(opening: RoundOpening, established_count: int, pool: PoolSt
     Every key that earns once needs an account until its audit, so the ledger must have room too.
     """
     count = opening.capacity - established_count
-    if opening.protocol_rules.admits_with_backlog:
-        return min(count, opening.capacity + MAX_BACKLOG_ACCOUNT_COUNT - len(pool.vesting.accounts))
-    rate = count_first_audits(opening)
-    has_backlog = pool.departed_key_count > MAX_AUDIT_BACKLOG_ROUNDS * rate
-    return min(count, -(-rate // 2)) if has_backlog else count
+    return min(count, opening.capacity + MAX_BACKLOG_ACCOUNT_COUNT - len(pool.vesting.accounts))
 
 
 class Admission:

@@ -61,12 +61,10 @@ class EstablishedWorkers(msgspec.Struct):
         An unaudited update may have cost nothing. In a full round, it therefore holds a slot only
         for a key that has just won one with a ticket.
         """
-        opening, standings, rules = body.opening, self.standings, body.opening.protocol_rules
+        opening, standings = body.opening, self.standings
         shard_size = opening.procedure.shard_sequence_count
         limit = opening.parameters.slot_retention_rounds
-        count = len(accepted_counts) if rules.counts_accepted_updates else header.reveal_count
-        is_full = 100 * count >= FULL_PERCENT * opening.capacity
-        requires_vesting = is_full and rules.renews_only_vested_slots
+        requires_vesting = 100 * len(accepted_counts) >= FULL_PERCENT * opening.capacity
         elapsed_count = bool(opening.capacity and header.abandon_reason is None)
         new_counts, expired_keys = dict(accepted_counts), []
         for key, standing in standings.items():
@@ -83,7 +81,7 @@ class EstablishedWorkers(msgspec.Struct):
         for key, sequence_count in new_counts.items():
             if round_count := SLOT_ROUNDS_PER_SHARD * sequence_count // shard_size:
                 standings[key] = WorkerStanding(min(limit, round_count))
-        for audit in body.audits if rules.counts_accepted_updates else ():
+        for audit in body.audits:
             shard = audit.target.shard
             if audit.is_passed and shard.worker in accepted_counts:
                 standings.setdefault(shard.worker, WorkerStanding(min(limit, 1)))
@@ -92,7 +90,7 @@ class EstablishedWorkers(msgspec.Struct):
                 standings.pop(transfer.key, None)
             elif transfer.key in standings and not transfer.refunded:
                 standings[transfer.key].has_vested = True
-        for audit in body.audits if rules.pays_partial_shards_by_median else ():
+        for audit in body.audits:
             shard = audit.target.shard
             if audit.is_passed and shard.sequence_count >= shard_size and shard.worker in standings:
                 standings[shard.worker].has_passed_full_shard = True

@@ -4,12 +4,17 @@ from collections.abc import Iterator, Mapping
 from dataclasses import dataclass, field
 
 import msgspec
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from hearthline.protocol.committees.committees import CommitteeResults, ScoredUpdate
 from hearthline.protocol.committees.records import AuditTarget, ValidatorResult
-from hearthline.protocol.crypto import Digest, Seed, derive_seed, derive_signing_key, sign_message
+from hearthline.protocol.crypto import (
+    Digest,
+    Seed,
+    derive_round_seed,
+    derive_signing_key,
+    sign_message,
+)
 from hearthline.protocol.ledger.refunds import Award, RefundInputs
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.ledger.vesting import describe_backlog, select_separate_keys
@@ -80,7 +85,7 @@ def finalize_round(
     if round_.abandon_reason is not None:
         results = _discard_outcomes(results)
     workers = cache.settle_workers(pool, round_, results.updates)
-    sample_seed = derive_seed(secret, "audit-samples", round_.number)
+    sample_seed = derive_round_seed(secret, "audit-samples", pool.job_number, round_.number)
     body = _settle_round(pool, round_, results, workers, sample_seed)
     digest = compute_body_digest(
         replace(body, updates=workers.encoded_updates), workers.body_buffer
@@ -124,9 +129,7 @@ def _settle_workers(
     credits = [outcome.credit for outcome in outcomes]
     paid_credits = compute_paid_credits(opening, shards, credits, audited_keys)
     rewards = compute_rewards(opening, round_.challenge.rules, paid_credits, ())
-    has_refunds = opening.protocol_rules.refunds_diluted_awards
-    claims = rewards.undiluted_workers if has_refunds else rewards.workers
-    rows = zip(commits, shards, outcomes, rewards.workers, claims, strict=True)
+    rows = zip(commits, shards, outcomes, rewards.workers, rewards.undiluted_workers, strict=True)
     for index, (commit, shard, outcome, reward, claim) in enumerate(rows):
         if index % _UPDATES_PER_SLICE == 0:
             yield
@@ -173,13 +176,9 @@ def _settle_round(
         juries=results.disputes,
         audits=results.audits,
         transfers=transfers,
-        refund_inputs=refund_inputs if opening.parameters.scoring.is_revised else UNSET,
+        refund_inputs=refund_inputs,
         evidence=results.evidence,
-        audited_key_mask=(
-            workers.audited_key_mask
-            if opening.protocol_rules.pays_partial_shards_by_median
-            else UNSET
-        ),
+        audited_key_mask=workers.audited_key_mask,
     )
 
 
@@ -205,20 +204,18 @@ def _settle_awards(
             Transfer(award.target.shard.worker, award.amount, 0, reason, number) for award in awards
         ]
         awards = []
-    rules, waived_round = opening.protocol_rules, opening.parameters.last_waived_round
     transfers += vesting.settle_round(
         number,
         sample_seed,
         awards,
         results.audits,
         results.unfinished_audits,
-        rules,
         separate_keys=select_separate_keys(opening, workers.updates, len(vesting.accounts)),
     )
-    if round_.abandon_reason is None or not rules.waives_by_round:
-        transfers += vesting.waive_audits(waived_round, rules)
+    if round_.abandon_reason is None:
+        transfers += vesting.waive_audits(opening.parameters.last_waived_round)
     pool.progress.add_transfers(transfers)
-    if rules.refunds_diluted_awards and round_.abandon_reason is None:
+    if round_.abandon_reason is None:
         limit = pool.progress.limit_to_budget(opening.parameters, vesting.refunds.reserved_amount)
         inputs = vesting.build_refund_inputs(limit)
         refunds = vesting.issue_refunds(number, sample_seed, inputs)
@@ -235,7 +232,7 @@ def _build_header(
     step_losses = round_.committees.step_losses if round_.abandon_reason is None else ()
     passed_audit_count = sum(audit.is_passed for audit in body.audits)
     return RoundHeader(
-        protocol_version=round_.opening.protocol_version,
+        job_number=round_.opening.job_number,
         round_number=round_.number,
         previous_digest=round_.opening.previous_digest,
         body_digest=body_digest,
@@ -258,7 +255,7 @@ def _build_header(
         extension_ms=round_.windows.extension_ms,
         extensions=round_.windows.extensions,
         abandon_reason=round_.abandon_reason,
-        refunded_amount=sum(transfer.refunded for transfer in body.transfers) or UNSET,
+        refunded_amount=sum(transfer.refunded for transfer in body.transfers),
     )
 
 
@@ -272,9 +269,6 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     accepted_counts = count_accepted_sequences(body)
     pool.established.add_round(body, header, accepted_counts)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
-    pool.last_reveal_count = header.reveal_count
     departed_count = pool.vesting.count_departed_accounts(accepted_counts.keys())
     backlog_warning = describe_backlog(body.opening, departed_count)
     pool.audit_warning = pool.vesting.describe_stalled_audits() or backlog_warning
-    if accepted_counts or departed_count < pool.departed_key_count:
-        pool.departed_key_count = departed_count

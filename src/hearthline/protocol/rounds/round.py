@@ -11,7 +11,7 @@ from hearthline.protocol.committees.attempt import RevealStage
 from hearthline.protocol.committees.committees import Committees, RevealedUpdate
 from hearthline.protocol.committees.entries import MeanEntry
 from hearthline.protocol.committees.records import TreeView
-from hearthline.protocol.crypto import Digest, Seed, derive_seed, hash_tagged
+from hearthline.protocol.crypto import Digest, Seed, derive_round_seed, hash_tagged
 from hearthline.protocol.entries import ModelEntry, RevealEntry
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import BlobRef, ModelSpec
@@ -30,7 +30,6 @@ from hearthline.protocol.records import (
     derive_challenge_seed,
 )
 from hearthline.protocol.rounds.admission import Admission
-from hearthline.protocol.rounds.confirmed_windows import ConfirmedWindows
 from hearthline.protocol.rounds.submissions import Submissions
 from hearthline.protocol.rounds.windows import Windows, compute_deadlines
 from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
@@ -55,10 +54,10 @@ def build_opening(spec: ModelSpec, pool: PoolState, round_seed: Seed) -> RoundOp
     """Return the opening of `pool`'s next round."""
     parameters, validators = pool.parameters, pool.get_active_validators()
     procedure = compute_procedure(parameters, pool.schedule)
-    capacity = compute_capacity(spec, parameters, len(validators), pool.protocol_version)
+    capacity = compute_capacity(spec, parameters, len(validators))
     capacity = 0 if pool.get_stop_reason() else capacity
     return RoundOpening(
-        protocol_version=pool.protocol_version,
+        job_number=pool.job_number,
         round_number=pool.next_round_number,
         previous_digest=pool.previous_digest,
         model=pool.model,
@@ -83,10 +82,9 @@ class Round:
 
     def __init__(self, pool_id: Digest, spec: ModelSpec, secret: bytes, pool: PoolState) -> None:
         self.number = pool.next_round_number
-        self.seed = derive_seed(secret, "round", self.number)
+        self.seed = derive_round_seed(secret, "round", pool.job_number, self.number)
         self.opening = opening = build_opening(spec, pool, self.seed)
-        windows_type = ConfirmedWindows if opening.protocol_rules.confirms_deadlines else Windows
-        self.windows = windows_type(opening, pool.storage_health)
+        self.windows = Windows(opening, pool.storage_health)
         self._established_workers = pool.established.select_slot_holders(
             opening.parameters, opening.capacity
         )
@@ -106,7 +104,7 @@ class Round:
         self._stored_models: dict[tuple[Digest, int], ModelEntry] = {}  # by (mean, step)
         self._draining_count = 0  # of storage nodes, when their number last closed a wave
         self._finished_count = self._progress_ms = self._next_count_ms = 0
-        self._open_audits(derive_seed(secret, "held-samples", self.number))
+        self._open_audits(derive_round_seed(secret, "held-samples", pool.job_number, self.number))
 
     @property
     def phase(self) -> Phase:
@@ -150,8 +148,7 @@ class Round:
 
     def count_undisclosed_batches(self) -> int:
         """Return the most held-out batches that the round could still take from the pool."""
-        score_count = 0 if self.challenge else self.opening.parameters.scoring.gradient_batch_count
-        return score_count + ((self._step_batch or self.disclosed_batches.step) is None)
+        return 0 if self._step_batch else self.opening.parameters.scoring.gradient_batch_count + 1
 
     def abandon_round(self, reason: str) -> None:
         """End the round with this batch. It keeps its submissions and its model."""
@@ -201,8 +198,6 @@ class Round:
 
     def process_model(self, entry: ModelEntry) -> None:
         """Keep the first stored model of each candidate step."""
-        if not self.opening.protocol_rules.has_range_merge and not self._find_stored_model():
-            self._stored_models.clear()
         self._stored_models.setdefault((entry.recipe.mean.digest, entry.recipe.step), entry)
 
     def advance_phase(self) -> None:
@@ -215,7 +210,7 @@ class Round:
         self._advance_commit_window()
         if self.phase is Phase.REVEAL and self.windows.is_seal_due(now_ms):
             self._seal_reveals()
-        elif self.phase is Phase.REVEAL and self.opening.protocol_rules.has_range_merge:
+        elif self.phase is Phase.REVEAL:
             self._advance_drain()
         committees.advance_tasks()
         for name, value in committees.get_milestones().items():
@@ -276,21 +271,15 @@ class Round:
         elif 0 < len(draining) <= self._draining_count // divisor:
             self._draining_count = len(draining)
             self.committees.close_wave()
-        if not self.opening.protocol_rules.confirms_deadlines:
-            self._close_reveals(RevealStage.DRAINING if draining else RevealStage.DRAINED)
-            return
         self.committees.reveal_stage = RevealStage.DRAINING  # the mean and step wait for the seal
         if not draining:
             self.committees.close_wave()
 
     def _open_audits(self, seed: Seed) -> None:
         vesting, vested_keys = self._pool.vesting, self._pool.established.list_vested_keys()
-        queue = vesting.list_audit_queue(self.number, self.opening.protocol_rules, vested_keys)
+        queue = vesting.list_audit_queue(self.number, vested_keys)
         opened_count = self.committees.open_audits(
-            vesting.build_requests(
-                queue, self.opening.parameters, self.opening.protocol_rules, seed
-            ),
-            min(self.opening.capacity, self._pool.last_reveal_count),
+            vesting.build_requests(queue, self.opening.parameters, seed),
         )
         vesting.start_audits(queue[:opened_count])
 
@@ -316,9 +305,8 @@ class Round:
         timeout_ms = OVERDUE_TIMEOUT_FACTOR * parameters.task_timeout_ms
         if self.submissions.is_sealed:
             timeout_ms += self.committees.estimate_work_ms(parameters)
-        progress_ms = self._progress_ms
-        if self.opening.protocol_rules.limits_overdue_delay:  # colluders can ration their answers
-            progress_ms = min(progress_ms, windows_ms + MAX_OVERDUE_DELAY_COUNT * timeout_ms)
+        # Colluders can ration their answers.
+        progress_ms = min(self._progress_ms, windows_ms + MAX_OVERDUE_DELAY_COUNT * timeout_ms)
         return max(windows_ms, progress_ms) + timeout_ms
 
     def _close_commits(self) -> None:
@@ -340,10 +328,8 @@ class Round:
             )
 
     def _take_batches(self, score_count: int) -> tuple[BatchId, ...]:
-        """Return the score batches. From version 4 on, also take the step batch."""
-        if not self.opening.protocol_rules.mixes_segments:
-            return self._pool.take_batches(self.opening.data, score_count)
-        batches = self._pool.take_mixed_batches(self.opening.data, score_count + 1, self.seed)
+        """Return the score batches, and take the step batch too."""
+        batches = self._pool.batch_usage.take_batches(self.opening.data, score_count + 1, self.seed)
         batches = sort_round_batches(self.opening.data, batches)
         self._step_batch = batches[-1]
         return batches[:-1]
@@ -352,13 +338,7 @@ class Round:
         self.submissions.is_sealed = True
         self.timeline_ms["reveal_deadline"] = self.windows.deadlines.reveal_deadline_ms
         self.timeline_ms["sealed"] = self._pool.time_ms
-        self._close_reveals(RevealStage.SEALED)
-
-    def _close_reveals(self, stage: RevealStage) -> None:
-        """Disclose the step batch: after the deadline, no worker can adapt to it."""
-        if stage is RevealStage.OPEN or not self.submissions.reveals:
-            return
-        if (step_batch := self.disclosed_batches.step) is None:
-            step_batch = self._step_batch or self._pool.take_batches(self.opening.data, 1)[0]
-            self.disclosed_batches = replace(self.disclosed_batches, step=step_batch)
-        self.committees.close_reveals(stage, step_batch)
+        if self.submissions.reveals:  # after the seal, no worker can adapt to the step batch
+            assert self._step_batch is not None
+            self.disclosed_batches = replace(self.disclosed_batches, step=self._step_batch)
+            self.committees.close_reveals(RevealStage.SEALED, self._step_batch)

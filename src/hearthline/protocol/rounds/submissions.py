@@ -35,7 +35,7 @@ class Submissions:
         self.admission = admission
         self.commits: list[Signed[Commit]] = []
         self.shards: list[Shard] = []
-        self.declarations: list[BlobRef] = []  # by update index; empty in version 2
+        self.declarations: list[BlobRef] = []  # by update index
         self.indexes: dict[PublicKey, int] = {}
         self.reveals: dict[int, RevealEntry] = {}
         self.has_commit_deadline_passed = False  # an outage can move it until the commits close
@@ -78,7 +78,7 @@ class Submissions:
                 ErrorCode.MALFORMED,
                 f"sequence_count is {commit.sequence_count}, expected 1 to {shard_size}",
             )
-        if self._opening.protocol_rules.commits_declarations and not commit.declarations_digest:
+        if not commit.declarations_digest:
             return Refusal(ErrorCode.MALFORMED, "the commit has no declarations_digest")
         if not self.admission.has_slot(message.key):
             return Refusal(
@@ -90,9 +90,9 @@ class Submissions:
     def add_commit(self, entry: CommitEntry) -> Receipt:
         """Record a commit that `check_commit` passed."""
         message = entry.message
-        if digest := message.body.declarations_digest:
-            size = 4 * message.body.sequence_count
-            self.declarations.append(BlobRef(digest, size, entry.holders or ()))
+        digest, size = message.body.declarations_digest, 4 * message.body.sequence_count
+        assert digest is not None
+        self.declarations.append(BlobRef(digest, size, entry.holders or ()))
         shard_seed = derive_shard_seed(self._round_seed, message.key)
         self.shards.append(Shard(message.key, shard_seed, message.body.sequence_count))
         self.indexes[message.key] = len(self.commits)

@@ -38,17 +38,16 @@ def compute_baseline(
     typical = summarize_samples(opening.reference, samples)
     max_divergence = typical.divergence * _MAX_DIVERGENCE_PERCENT // 100
     baseline = Baseline(max_divergence + _DIVERGENCE_MARGIN)
-    if opening.parameters.scoring.is_revised:
-        ratio = compute_gain_to_spread(typical)
-        if opening.procedure.mode == "open":  # the ceiling hides any harm, and no audit follows
-            ratio, max_divergence = 0, min(max_divergence, rules.divergence_ceiling - 1)
-        baseline = baseline._replace(gain_to_spread=ratio, max_divergence=max_divergence)
+    ratio = compute_gain_to_spread(typical)
+    if opening.procedure.mode == "open":  # the ceiling hides any harm, and no audit follows
+        ratio, max_divergence = 0, min(max_divergence, rules.divergence_ceiling - 1)
+    baseline = baseline._replace(gain_to_spread=ratio, max_divergence=max_divergence)
     counts = (typical.sequence_count, rules.gradient_batch_count * spec.batch_sequence_count)
     limit = rules.min_excess
     if limit is None and typical.excess > compute_excess_error(typical, *counts):
         limit = choose_excess_limit(typical, *counts)
         baseline = baseline._replace(min_excess=limit, min_weighted_excess=typical.excess // 2)
-    if not opening.protocol_rules.relaxes_limits_by_baseline or opening.procedure.mode == "open":
+    if opening.procedure.mode == "open":
         return baseline
     lowest_gain = min(row.gain + min(0, row.excess) for row, _ in samples)
     max_paid_divergence = rules.divergence_ceiling - 1
@@ -64,7 +63,7 @@ def compute_baseline(
 
 def _has_new_data(opening: RoundOpening) -> bool:
     """Return whether data was added after the updates of the reference were trained."""
-    return len(opening.data[1:]) != (opening.reference.added_segment_count or 0)
+    return len(opening.data[1:]) != opening.reference.added_segment_count
 
 
 def _choose_row_gain_limit(
@@ -87,7 +86,7 @@ def _choose_row_gain_limit(
 
 def compute_recorded_baseline(spec: ModelSpec, body: RoundBody) -> Baseline | None:
     """Return the baseline of a final round."""
-    indexes, keys = body.evidence.baseline_indexes or (), body.opening.parameters.reference_workers
+    indexes, keys = body.evidence.baseline_indexes, body.opening.parameters.reference_workers
     samples = (
         (update.measurement, update.commit.body.sequence_count)
         for index, update in enumerate(body.updates)

@@ -144,13 +144,12 @@ def compute_credit(
     has_failed_audit: bool,
     is_audited: bool,
     baseline: Baseline | None = None,
-    is_duplicate: bool = False,
 ) -> Credit:
     """Score one update. A passed replay (`is_audited`) overrides the statistical tests.
 
     A few honest updates are beyond the weighted limits of `baseline`, so these cost no credit.
-    Only a replay identifies the honest ones among equal updates (`is_duplicate`), or among those
-    that need the paid limits of `baseline` or gain no more than noise. These get no weight.
+    Only a replay identifies the honest ones among the updates that need the paid limits of
+    `baseline` or gain no more than noise. These get no weight.
     """
     if baseline and baseline.min_excess is not None:
         rules = replace(rules, min_excess=baseline.min_excess)
@@ -178,7 +177,7 @@ def compute_credit(
     credit = _limit_gain(rules, gain, sequence_count)
     max_divergence = max(rules.max_divergence, baseline.max_divergence if baseline else 0)
     is_mergeable = is_separated and measurement.divergence <= max_divergence
-    if not is_audited and (is_duplicate or best_gain < noise_gain or not is_mergeable):
+    if not is_audited and (best_gain < noise_gain or not is_mergeable):
         return Credit(None, credit)
     count = max(1, sequence_count)
     if baseline and not (is_audited or _is_within_baseline(rules, baseline, measurement, count)):

@@ -5,7 +5,7 @@ in which a token that is no loss target counts as 0.
 """
 
 from enum import StrEnum
-from typing import Annotated, Final, Literal, NamedTuple
+from typing import Annotated, Literal, NamedTuple
 
 import msgspec
 from msgspec import Meta
@@ -20,8 +20,6 @@ MIN_SEQUENCE_COUNT = 8  # per update; fewer rows cannot tell an own update from 
 MAX_GRADIENT_BATCH_COUNT = 64
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
 NORM_LIMIT_PERCENT = 125  # of the reference norm; a larger limit only admits noise and poison
-
-SCORING_REVISION: Final = 2
 
 ScoringMode = Literal["exact", "bounded"]
 
@@ -97,15 +95,6 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     max_divergence_percent: Annotated[
         int, describe_setting("Largest paid divergence, relative to the reference.", 100, 10_000)
     ] = 400
-    revision: Annotated[
-        Literal[1, 2] | msgspec.UnsetType,
-        Meta(description="Revision of the rules for weights and pay; `init` sets 2, absent is 1."),
-    ] = msgspec.UNSET
-
-    @property
-    def is_revised(self) -> bool:
-        """Whether the rules of revision 2 apply."""
-        return self.revision == SCORING_REVISION
 
 
 class Reference(msgspec.Struct, frozen=True, kw_only=True):
@@ -121,8 +110,8 @@ class Reference(msgspec.Struct, frozen=True, kw_only=True):
     stale_round_count: int = 0  # consecutive scored rounds without such an update
     rounding_error: int = 0  # RMS float32 error of one token's loss, measured by calibration
     gradient_exponent: int = 16  # a gradient is its int16 values times 2**-gradient_exponent
-    # Data segments that had been added when those updates were trained; unset if none.
-    added_segment_count: int | msgspec.UnsetType = msgspec.UNSET
+    # Data segments that had been added when those updates were trained.
+    added_segment_count: int = 0
 
 
 class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
@@ -156,7 +145,7 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     row_tokens_per_update: int  # for a row check, on average
     shared_token_count: int  # spent once per validator
     # Set if `row_check_percent` is below 100: each member checks a row of this many first reveals.
-    whole_row_reveal_count: int | msgspec.UnsetType = msgspec.UNSET
+    whole_row_reveal_count: int = 0
 
     @property
     def divergence_ceiling(self) -> int:

@@ -3,7 +3,6 @@
 from math import isqrt
 from statistics import median_high, median_low
 
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from hearthline.protocol.crypto import PublicKey
@@ -81,10 +80,9 @@ def compute_next_reference(body: RoundBody) -> Reference:
         return replace(reference, stale_round_count=reference.stale_round_count + 1)
     latest = summarize_samples(reference, samples)
     gain = min(2 * reference.gain + 2, max(reference.gain // 4, latest.gain))
-    if body.opening.protocol_rules.relaxes_limits_by_baseline:
-        latest = replace(latest, added_segment_count=len(body.opening.data[1:]) or UNSET)
     return replace(
         latest,
+        added_segment_count=len(body.opening.data[1:]),
         max_update_norm=max(reference.max_update_norm // 2, latest.max_update_norm),
         path_length=compute_path_length(body.opening.procedure),
         # A geometric mean follows the steep fall of the first rounds.

@@ -12,7 +12,6 @@ from hearthline.protocol.shards import Shard
 
 PARTIAL_SHARD_PERCENT = 90  # of a full shard's pay per sequence, so that splitting work is a loss
 MIN_MEDIAN_KEY_COUNT = 3  # with fewer audited keys, one of them could set the median
-MAX_MEDIAN_PERCENT = 133  # of the reference workers' median, and the reverse
 
 
 class Rewards(NamedTuple):
@@ -40,7 +39,7 @@ def compute_paid_credits(
     A partial shard's own gain is not proportional to its work, and only a replay proves that work.
     `audited_keys` have passed the audit of a full shard.
     """
-    if not opening.protocol_rules.pays_partial_shards_by_median or opening.procedure.mode == "open":
+    if opening.procedure.mode == "open":
         return credits
     size = opening.procedure.shard_sequence_count
     counts = [shard.sequence_count for shard in shards]
@@ -68,17 +67,13 @@ def _compute_median(
 ) -> int:
     """Return the median over the reference workers, or else over `audited_keys`, or else over all.
 
-    An audited key costs only one shard. Before revision 2, references only bounded their median.
+    An audited key costs only one shard.
     """
     audited = [credit for key, credit in credits.items() if key in audited_keys]
     references = [credits[key] for key in parameters.reference_workers if key in credits]
-    if references and parameters.scoring.is_revised:
+    if references:
         return (median_low(references) + median_high(references)) // 2
-    if len(audited) < MIN_MEDIAN_KEY_COUNT:
-        return median_low(references or credits.values())
-    median, reference = median_low(audited), median_low(references or audited)
-    low, high = reference * 100 // MAX_MEDIAN_PERCENT, reference * MAX_MEDIAN_PERCENT // 100
-    return min(high, max(low, median))
+    return median_low(audited if len(audited) >= MIN_MEDIAN_KEY_COUNT else credits.values())
 
 
 def _pay_shares(shares: Sequence[int], share_sum: int, reward: int) -> list[int]:

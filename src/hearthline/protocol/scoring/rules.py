@@ -2,13 +2,11 @@
 
 Whatever sets an honest update's credit is fixed at the opening. The number of commitments, which
 anyone can inflate, only divides the tokens of the slice and of the row checks, down to a floor.
-That floor is a whole row per member; before version 4, only for the first reveals.
+That floor is a whole row per member.
 """
 
 from math import isqrt
 from typing import NamedTuple
-
-from msgspec import UNSET
 
 from hearthline.protocol.arithmetic.previews import compute_row_margin_percent, has_previews
 from hearthline.protocol.genesis import ModelSpec
@@ -26,13 +24,11 @@ from hearthline.protocol.scoring.measurements import (
     ScoringRules,
 )
 from hearthline.protocol.scoring.reference import relax_reference
-from hearthline.protocol.version import PROTOCOL_VERSION, get_rules
 
 LOSS_TOLERANCE = 100_000  # of a loss vote, unless the model's rounding error needs more
 _MIN_GRADIENT_TASK_COUNT = 2  # per validator; the capacity leaves room for these
 _MIN_SLICE_TOKEN_COUNT = 24
 _MAX_SLICE_TOKEN_COUNT = 512
-_VERSION_3_MIN_ROW_PERCENT = 15  # a committee of seven checked one row per update, on average
 _MAX_STALE_ROUND_COUNT = 2  # with an older reference, the shard test is off
 _MAX_ROW_COUNT = 6  # per update and member
 
@@ -70,45 +66,37 @@ def _count_committees(parameters: Parameters, validator_count: int, task_count: 
     return task_count * validator_count // min(parameters.committee_size, validator_count)
 
 
-def _compute_update_costs(spec: ModelSpec, version: int) -> _UpdateCosts:
-    """Version 2 checked a row by two forward passes, and had a smaller default budget."""
-    rules = get_rules(version)
-    pass_cost, budget_percent = (
-        (GRADIENT_PASS_COST, 62) if rules.has_gradient_row_checks else (2, 57)
-    )
-    row_tokens = pass_cost * spec.sequence_length
-    row_percent = 100 if rules.checks_rows_of_all_updates else _VERSION_3_MIN_ROW_PERCENT
+def _compute_update_costs(spec: ModelSpec) -> _UpdateCosts:
+    row_tokens = GRADIENT_PASS_COST * spec.sequence_length
     return _UpdateCosts(
         row_tokens,
-        _MIN_SLICE_TOKEN_COUNT + -(-row_tokens * row_percent // 100),
+        _MIN_SLICE_TOKEN_COUNT + row_tokens,
         row_tokens + max(_MIN_SLICE_TOKEN_COUNT, 2 * spec.sequence_length // 3),
-        budget_percent,
+        budget_percent=62,
     )
 
 
-def compute_capacity(
-    spec: ModelSpec, parameters: Parameters, validator_count: int, version: int = PROTOCOL_VERSION
-) -> int:
+def compute_capacity(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
     """Return how many updates the validators can measure with the least evidence each."""
     config = parameters.scoring
     if config.mode == "exact":
         return parameters.max_workers
     evaluation_count = config.evaluation_budget - _MIN_GRADIENT_TASK_COUNT * GRADIENT_PASS_COST
-    floor = _compute_update_costs(spec, version).floor
+    floor = _compute_update_costs(spec).floor
     update_count = evaluation_count * spec.batch_token_count // floor
     capacity = _count_committees(parameters, max(1, validator_count), update_count)
     return max(1, min(parameters.max_workers, capacity))
 
 
 def compute_gradient_batch_count(
-    spec: ModelSpec, parameters: Parameters, validator_count: int, version: int = PROTOCOL_VERSION
+    spec: ModelSpec, parameters: Parameters, validator_count: int
 ) -> int:
     """Return the batches per pooled gradient. They get what a full pool's updates leave."""
     config, validator_count = parameters.scoring, max(1, validator_count)
-    capacity = compute_capacity(spec, parameters, validator_count, version)
+    capacity = compute_capacity(spec, parameters, validator_count)
     budget = config.evaluation_budget * spec.batch_token_count
     update_count = _count_tasks(parameters, validator_count, capacity)
-    remaining = budget - update_count * _compute_update_costs(spec, version).target
+    remaining = budget - update_count * _compute_update_costs(spec).target
     task_count = min(budget // 2, remaining) // (GRADIENT_PASS_COST * spec.batch_token_count)
     task_count = max(_MIN_GRADIENT_TASK_COUNT, task_count)
     batch_count = _count_committees(parameters, validator_count, task_count)
@@ -120,13 +108,12 @@ def plan_evidence(
     parameters: Parameters,
     validator_count: int,
     commit_count: int,
-    version: int = PROTOCOL_VERSION,
 ) -> EvidencePlan:
     """Divide each validator's budget among its gradient tasks and its share of the updates."""
     config, length = parameters.scoring, spec.sequence_length
-    row_tokens, floor, target, budget_percent = _compute_update_costs(spec, version)
+    row_tokens, floor, target, budget_percent = _compute_update_costs(spec)
     validator_count = max(1, validator_count)
-    batch_count = compute_gradient_batch_count(spec, parameters, validator_count, version)
+    batch_count = compute_gradient_batch_count(spec, parameters, validator_count)
     gradient_tokens = GRADIENT_PASS_COST * spec.batch_token_count
     gradient_tokens *= _count_tasks(parameters, validator_count, batch_count)
     update_count = max(1, _count_tasks(parameters, validator_count, commit_count))
@@ -143,11 +130,10 @@ def plan_evidence(
     slice_length = min(length, slice_share)
     slice_tokens = slice_count * slice_length
     row_percent = max(1, min(100 * _MAX_ROW_COUNT, 100 * (share - slice_tokens) // row_tokens))
-    if get_rules(version).has_gradient_row_checks:
-        row_percent = add_uniform_checks(row_percent)
+    row_percent = add_uniform_checks(row_percent)
     update_tokens = slice_tokens + row_percent * row_tokens // 100
     whole_row_count = 0
-    if row_percent < 100 and get_rules(version).has_gradient_row_checks:
+    if row_percent < 100:
         whole_row_tokens = min(target, row_tokens + min(length, _MAX_SLICE_TOKEN_COUNT))
         whole_row_count = max(0, budget - gradient_tokens) // whole_row_tokens
     total = gradient_tokens + slice_tokens + update_count * update_tokens
@@ -205,7 +191,7 @@ def compute_rules(spec: ModelSpec, opening: RoundOpening, commit_count: int) -> 
     shard_count, validator_count = opening.procedure.shard_sequence_count, len(opening.validators)
     reference = relax_reference(opening.reference, opening.procedure)
     counts = (shard_count, validator_count, commit_count)
-    return build_rules(spec, opening.parameters, reference, *counts, opening.protocol_version)
+    return build_rules(spec, opening.parameters, reference, *counts)
 
 
 def build_rules(
@@ -215,11 +201,10 @@ def build_rules(
     shard_sequence_count: int,
     validator_count: int,
     commit_count: int,
-    version: int = PROTOCOL_VERSION,
 ) -> ScoringRules:
     """Return the rules for the given parts of an opening."""
     config = parameters.scoring
-    plan = plan_evidence(spec, parameters, validator_count, commit_count, version)
+    plan = plan_evidence(spec, parameters, validator_count, commit_count)
     slice_tokens = plan.slice_sequence_count * plan.slice_length
     typical_count = min(shard_sequence_count, reference.sequence_count or shard_sequence_count)
     held_out_count = plan.gradient_batch_count * spec.batch_sequence_count
@@ -227,9 +212,8 @@ def build_rules(
     # Gains vary about half as much among held-out rows as among a shard's own.
     gain_margin = 0 if min_excess is None else reference.spread // isqrt(held_out_count)
     typical_credit = smooth_gain(reference.gain, gain_margin)
-    is_cap_relative = get_rules(version).caps_credit_by_reference
-    base_credit = max(1, typical_credit) if is_cap_relative else reference.gain + gain_margin
-    capacity = compute_capacity(spec, parameters, validator_count, version)
+    base_credit = max(1, typical_credit)
+    capacity = compute_capacity(spec, parameters, validator_count)
     replay_tokens = GRADIENT_PASS_COST * shard_sequence_count * spec.sequence_length
     budget = config.evaluation_budget * spec.batch_token_count
     budget += parameters.replays_per_validator * replay_tokens
@@ -241,7 +225,7 @@ def build_rules(
     if has_previews(parameters, spec.value_count):
         row_margin_percent += compute_row_margin_percent(parameters, spec.value_count)
     max_row_error = row_tolerance * 5 // 4 + reference.spread * row_margin_percent // 100
-    if get_rules(version).has_gradient_row_checks and spec.value_count >= MIN_INT8_VALUE_COUNT:
+    if spec.value_count >= MIN_INT8_VALUE_COUNT:
         # Processors round a few int8 codes differently, and an update can put 32767 on each.
         row_tolerance += reference.spread * 7 // 1000
     return ScoringRules(
@@ -270,5 +254,5 @@ def build_rules(
         tokens_per_update=slice_tokens,
         row_tokens_per_update=plan.tokens_per_update - slice_tokens,
         shared_token_count=slice_tokens,
-        whole_row_reveal_count=plan.whole_row_reveal_count or UNSET,
+        whole_row_reveal_count=plan.whole_row_reveal_count,
     )
