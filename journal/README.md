@@ -3,6 +3,10 @@
 One file per design decision, with the options tried, their numbers, and the wrong guesses.
 [`bugs/`](bugs/) has one file per bug.
 
+## Protocol version 5
+
+- [One live protocol version, and frozen earlier ones](frozen-versions.md)
+
 ## Protocol version 4
 
 - [Deadlines that storage nodes confirm](confirmed-deadlines.md)

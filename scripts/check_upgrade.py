@@ -2,7 +2,7 @@
 
 Usage: python -m scripts.check_upgrade OLD_CHECKOUT WORK_DIRECTORY [INIT_OPTION...]
 
-OLD_CHECKOUT has release 0.1.0, 0.2.0 or 0.3.0. The pool is first stopped in mid-round, and one
+OLD_CHECKOUT has release 0.1.0 to 0.4.0. The pool is first stopped in mid-round, and one
 coordinator misses the earlier release's last rounds. From 0.2.0 on, the pool also has a budget, a
 recorded settlement, pending pay and an unfinished audit. Last, the earlier release's backup is
 restored and upgraded.

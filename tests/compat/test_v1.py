@@ -9,8 +9,9 @@ from contextlib import closing
 import msgspec
 import pytest
 
-from hearthline.compat.v1 import checks, rules, views
-from hearthline.compat.v1.state import apply_v1_batch, load_initial_state, load_state
+from hearthline.compat import views
+from hearthline.compat.replay import load_initial_state, load_state
+from hearthline.compat.v1 import checks, rules
 from hearthline.operations.record_checks import StoredRecord, find_stored_problems
 from hearthline.pool.config import read_config
 from hearthline.pool.config_editing import upgrade_config
@@ -37,16 +38,16 @@ def list_problems(history, old=b"", new=b""):
 
 
 def replay_database(path):
-    """Return the state after the log tail in the database at `path`, and each record's result."""
+    """Return the state, ledger effects and replay of the log tail in the database at `path`."""
     with closing(sqlite3.connect(path / "coordinator.db")) as database:
         (checkpoint,) = database.execute("SELECT checkpoint FROM pool").fetchone()
         rows = database.execute("SELECT data FROM records ORDER BY log_index").fetchall()
-    state, results = load_state(msgspec.msgpack.decode(checkpoint)["machine_state"]), []
+    (_, replay), effects = load_state(msgspec.msgpack.decode(checkpoint)["machine_state"]), []
     for batch in (json.loads(data) for (data,) in rows):
         entries = [entry for proposal in batch["proposals"] for entry in proposal["entries"]]
         entries = [msgspec.Raw(json.dumps(entry)) for entry in entries]
-        results.append(apply_v1_batch(state, batch["time_ms"], entries))
-    return state, results
+        effects += replay.apply_batch(1, batch["time_ms"], entries)
+    return replay.pool, effects, replay
 
 
 def test_every_stored_round_verifies(history):
@@ -98,25 +99,25 @@ def test_views_keep_every_outcome(history):
 
 
 def test_checkpoint_and_log_tail_give_the_state_that_version_1_reported(history):
-    state, results = replay_database(history / "pool" / "nodes" / "coordinator-0")
+    state, effects, replay = replay_database(history / "pool" / "nodes" / "coordinator-0")
     expected = json.loads((history / "pool.json").read_text())
     assert msgspec.to_builtins(state.stakes) == expected["stakes"]
     assert state.model.digest == expected["status"]["model"]["digest"]
     assert state.status_version > expected["status"]["version"]
     assert (state.parameters.slash_percent, state.parameters.round_reward) == (40, 777_000_000)
-    addresses = [entry.message.body.address for result in results for entry in result.addresses]
+    addresses = [entry.message.body.address for entry, _ in effects]
     assert addresses == ["address-in-tail"]
-    assert not any(result.opens_round for result in results)
+    assert not replay.has_opened_round
 
 
 def test_log_tail_of_an_open_round_is_detected(history):
-    state, results = replay_database(history / "mid-round-backup")
-    assert any(result.opens_round for result in results)
+    state, _, replay = replay_database(history / "mid-round-backup")
+    assert replay.has_opened_round
     assert state.stakes["2" * 64].amount == 6
 
 
 def test_pool_that_never_started_awaits_the_upgrade(history):
-    state = load_initial_state((history / "pool" / "genesis.json").read_bytes())
+    state, _ = load_initial_state((history / "pool" / "genesis.json").read_bytes())
     assert state.previous_digest == json.loads((history / "pool.json").read_text())["pool_id"]
     assert "pool upgrade" in state.get_opening_blocker()
 

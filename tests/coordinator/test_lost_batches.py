@@ -38,6 +38,18 @@ def restore_state(backup, next_round_number, changes):
     return state
 
 
+def take_ordered_batches(state, count):
+    """Use `count` batches segment by segment, as rounds of version 3 did."""
+    usage = state.batch_usage
+    batches = [
+        (index, usage.get_used_count(segment) + offset)
+        for index, segment in enumerate(state.data)
+        for offset in range(min(count, usage.count_unused_batches(segment)))
+    ][:count]
+    state.skip_batches(len(batches))
+    return batches
+
+
 class History:
     """The states of a pool, and the batches that all of its rounds have disclosed."""
 
@@ -57,9 +69,9 @@ class History:
         state = self.state
         count = self.rng.choice([0, 2, *[state.batches_per_round] * 8])
         if state.protocol_version == 3:
-            batches = state.take_batches(state.data, count)
+            batches = take_ordered_batches(state, count)
         else:
-            batches = state.take_mixed_batches(state.data, count, SEED)
+            batches = state.batch_usage.take_batches(state.data, count, SEED)
         state.next_round_number += 1
         for segment_index, batch_index in batches:
             batch = (state.data[segment_index].held_out_root, batch_index)

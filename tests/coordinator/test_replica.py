@@ -6,7 +6,6 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from devtools.recorded_logs import read_log
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from hearthline.coordinator import round_tables
@@ -16,10 +15,9 @@ from hearthline.coordinator.formats import LogBatch, Proposal
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import LogDivergedError, chain_record
 from hearthline.coordinator.round_tables import ArchivedRound
-from hearthline.protocol.entries import SetPaused, SetProtocolVersion
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import compute_pool_id
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 
 @pytest.fixture(scope="module")
@@ -43,7 +41,7 @@ def replica(simulation, tmp_path):
 def append_batch(replica, **changes):
     state = replica.machine.pool
     batch = LogBatch(
-        protocol_version=4,
+        protocol_version=PROTOCOL_VERSION,
         time_ms=state.time_ms,
         writer="peer",
         origin=None,
@@ -65,8 +63,8 @@ async def test_replica_with_another_header_halts_before_it_serves_or_stores_it(r
 
 
 def test_record_of_another_protocol_version_halts_the_replica(replica):
-    with pytest.raises(HearthlineError, match="protocol_version is 5, expected 4"):
-        append_batch(replica, protocol_version=5)
+    with pytest.raises(HearthlineError, match="protocol_version is 6, expected 5"):
+        append_batch(replica, protocol_version=6)
 
 
 @pytest.mark.parametrize("is_copied", [False, True])
@@ -89,27 +87,6 @@ def test_second_result_of_a_stored_round_halts_the_database(simulation, replica)
     replica.database.add_ledger_change(ArchivedRound.from_record(record))
     with pytest.raises(LogDivergedError, match="another header of round 1"):
         replica.database.flush_changes()
-
-
-@pytest.mark.parametrize("version", [2, 3])
-def test_earlier_round_is_replayed_but_never_opened_or_continued(tmp_path, version):
-    log = read_log(version, "operations")
-    with closing(Database(tmp_path / "database", compute_pool_id(log.genesis_json))) as database:
-        replica = Replica(log.genesis_json, log.secret, database)
-        for index, batch in enumerate(log.batches):
-            if replica.has_unconfirmed_round:
-                break
-            assert not index or f"by release 0.{version}.0" in replica.describe_outdated_round()
-            proposals = [Proposal("id", batch.entries)]
-            append_batch(
-                replica, protocol_version=version, time_ms=batch.time_ms, proposals=proposals
-            )
-        append_batch(replica)
-        assert replica.describe_outdated_round() is None
-        assert "pool upgrade" in replica.get_status().waiting_for
-        append_batch(replica, proposals=[Proposal("id", [SetProtocolVersion(4), SetPaused(False)])])
-        opening = replica.machine.get_opening()
-        assert (opening.protocol_version, opening.previous_digest) == (4, log.digests[0][0])
 
 
 async def test_confirmation_publishes_the_round_before_the_next_one_opens(simulation, replica):

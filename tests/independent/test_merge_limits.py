@@ -10,7 +10,7 @@ from msgspec.structs import replace
 from benchmarks.independent.merge_limits import find_unmergeable_keys
 from hearthline.protocol.committees.records import AuditResult, AuditTarget
 from hearthline.protocol.scoring.baseline import compute_baseline
-from hearthline.protocol.scoring.measurements import SCORING_REVISION, Measurement, ScoringConfig
+from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.shards import Shard
 from tests.protocol.test_scoring import (
@@ -23,9 +23,7 @@ from tests.protocol.test_scoring import (
 )
 
 REFERENCE_KEYS = ("reference-0", "reference-1", "reference-2")
-REVISED_PARAMETERS = replace(
-    PARAMETERS, reference_workers=REFERENCE_KEYS, scoring=ScoringConfig(revision=SCORING_REVISION)
-)
+REVISED_PARAMETERS = replace(PARAMETERS, reference_workers=REFERENCE_KEYS)
 
 
 def draw_sample(rng):

@@ -61,14 +61,6 @@ def test_init_refuses_an_unusable_address_pattern(tmp_path):
     assert not (tmp_path / "pool").exists()
 
 
-def test_repeated_upgrade_writes_the_logged_revision_to_the_file(nodes):
-    pool, text = nodes.pool, nodes.pool.config_path.read_text()
-    assert "\nrevision = 2" in text
-    pool.config_path.write_text(text.replace("\nrevision = 2", ""))
-    invoke_json("pool", "upgrade", pool.path)
-    assert read_config(pool.config_path).parameters.scoring.revision == 2
-
-
 def test_backup_fetches_the_data_that_its_directory_lacks_or_fails(nodes, tmp_path):
     pool, copy_path = nodes.pool, tmp_path / "administration"
     expected = invoke_json("pool", "backup", pool.path, tmp_path / "complete")["files"]

@@ -7,7 +7,7 @@ from contextlib import closing
 
 import msgspec
 import pytest
-from msgspec.structs import asdict
+from msgspec.structs import asdict, replace
 
 from hearthline.local.pool import LocalPool
 from hearthline.pool.config import read_config
@@ -17,6 +17,7 @@ from hearthline.pool.settlement_files import get_settlement_path
 from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import build_settlement, summarize_settlement
+from hearthline.worker.connection import check_statement
 from tests.support.fixtures import extract_fixture
 from tests.support.live_pool import run_command
 from tests.support.operations import (
@@ -84,7 +85,7 @@ def test_upgraded_history_keeps_its_accounts_settlements_and_rounds(tmp_path):
         start_servers(nodes)
         check_accounts(pool, tmp_path / "pool.json")
         results = upgrade_and_train(nodes)
-        assert [result["protocol_version"] for result in results[:8]] == [1] * 7 + [4]
+        assert [result["protocol_version"] for result in results[:8]] == [1] * 7 + [5]
         assert all(result["is_model_checked"] for result in results)
         check_settlements(tmp_path, nodes.urls[0])
         assert read_config(pool.config_path).parameters.full_reward_worker_count == 21
@@ -147,9 +148,11 @@ def test_pool_stopped_in_mid_round_is_left_for_its_own_release(tmp_path):
 
 
 UPGRADED_PARAMETERS = {
-    "0.2.0": {"evaluation_budget", "audit_tolerance", "revision"},
-    "0.3.0": {"revision"},
+    "0.2.0": {"evaluation_budget", "audit_tolerance"},
+    "0.3.0": set(),
     "0.3.0-revision-2": set(),
+    "0.4.0": set(),
+    "0.4.0-unfinished-audit": set(),
 }
 
 
@@ -162,14 +165,25 @@ def upgrade_stored_pool(pool, url, release):
     assert names == {"max_rounds", *UPGRADED_PARAMETERS[release]}
     assert invoke_json("pool", "apply", pool.path) == []
     upgraded_status = invoke_json("status", url)["status"]
-    assert (status["protocol_version"], upgraded_status["protocol_version"]) == (int(release[2]), 4)
+    assert (status["protocol_version"], upgraded_status["protocol_version"]) == (int(release[2]), 5)
     assert status["pending_amount"] > 0
     for name in ("model", "spent_amount", "pending_amount", "remaining_round_count"):
         assert upgraded_status[name] == status[name]
     assert invoke_json("balances", url) == balances
 
 
-@pytest.mark.parametrize("release", [*UPGRADED_PARAMETERS, "0.4.0"])
+async def check_stored_statement(connection, round_number):
+    """A worker that restarts after the upgrade accepts the header of its last round."""
+    info, coordinator, _ = connection
+    statement = await coordinator.wait_for_statement(round_number, "0" * 64)
+    header_json = await coordinator.get_header_json(round_number)
+    check_statement(info, round_number, statement, header_json)
+    forged = replace(statement, header=replace(statement.header, step=1))
+    with pytest.raises(HearthlineError, match="is not signed"):
+        check_statement(info, round_number, forged, header_json)
+
+
+@pytest.mark.parametrize("release", UPGRADED_PARAMETERS)
 def test_stored_pool_verifies_and_vests_its_pending_pay(tmp_path, release):
     pool = PoolDirectory(extract_fixture(f"pool-{release}", tmp_path) / "pool")
     with LocalPool(pool) as nodes:
@@ -177,9 +191,9 @@ def test_stored_pool_verifies_and_vests_its_pending_pay(tmp_path, release):
         url, stored_path = nodes.urls[0], pool.path / "settlements" / "settlement-0001.json"
         exported = invoke_command("settlement", url, "--number=1", "--json").stdout_bytes
         assert exported == stored_path.read_bytes()
-        if release in UPGRADED_PARAMETERS:
-            upgrade_stored_pool(pool, url, release)
+        upgrade_stored_pool(pool, url, release)
         last_round = invoke_json("status", url)["status"]["round_number"]
+        call_pool(pool, lambda connection: check_stored_statement(connection, last_round))
         for name in pool.list_node_names("validator"):
             nodes.start_validator(name)
         for name in pool.list_node_names("reference"):

@@ -9,8 +9,8 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK
-from devtools.recorded_logs import SCENARIOS, read_log, replay_log
 from devtools.simulation import world
+from hearthline.compat.v4.transfer_checks import PendingAmounts as FrozenAmounts
 from hearthline.operations.record_checks import StoredRecord, find_stored_problems
 from hearthline.operations.transfer_checks import PendingAmounts, recompute_rewards
 from hearthline.operations.verify import RoundVerifier
@@ -22,7 +22,7 @@ from hearthline.protocol.ledger.transfers import TransferReason
 from hearthline.protocol.records import Extension, ExtensionCause, Phase, compute_header_digest
 from hearthline.protocol.rounds.established import WorkerStanding
 from tests.protocol.test_evidence import change_value
-from tests.protocol.test_pay import REVISED, create_study
+from tests.protocol.test_pay import create_study
 from tests.support.committees import run_hostile_round
 from tests.support.operations import sign_record
 from tests.support.simulation import create_pool
@@ -43,7 +43,7 @@ def list_problems(genesis_json, records):
 @pytest.fixture(scope="module")
 def study():
     """Four diluted rounds with passed and failed audits, then their audits and refunds."""
-    study = create_study(13, scoring=REVISED, total_budget=10**12, replays_per_validator=6)
+    study = create_study(13, total_budget=10**12, replays_per_validator=6)
     for _ in range(4):
         study.run_round(WORKS)
     study.run_remaining_audits()
@@ -69,7 +69,7 @@ def forge_record(study, record, *changes):
         failed_audit_count=sum(not audit.is_passed for audit in body.audits),
         vested_amount=sum(item.vested for item in body.transfers),
         forfeited_amount=sum(item.forfeited for item in body.transfers),
-        refunded_amount=sum(item.refunded for item in body.transfers) or msgspec.UNSET,
+        refunded_amount=sum(item.refunded for item in body.transfers),
     )
     record = replace(record, header=header, body=replace(body, validators=results))
     record = sign_record(record, pool.secret, pool.machine.pool_id)
@@ -110,13 +110,6 @@ def test_unchanged_records_verify(study):
     assert forge_record(study, study.records[-1]) == ""
 
 
-@pytest.mark.parametrize("version", [2, 3])
-@pytest.mark.parametrize("name", SCENARIOS)
-def test_ledgers_of_earlier_versions_verify(version, name):
-    pending = PendingAmounts()
-    assert not any(map(pending.add_round, replay_log(read_log(version, name))[0]))
-
-
 def test_failed_audit_cannot_be_omitted_while_its_replays_are_paid(study):
     assert "no result" in omit_failed_audit(study, keeps_replays=True)
 
@@ -129,7 +122,7 @@ def test_failed_audit_cannot_be_omitted_with_its_replays(study):
 @pytest.mark.parametrize("is_carried", [False, True])
 @pytest.mark.parametrize("is_passed", [False, True])
 def test_audit_needs_its_drawn_auditors(is_passed, is_carried):
-    study = create_study(40, scoring=REVISED, replays_per_validator=4)
+    study = create_study(40, replays_per_validator=4)
     study.run_round(WORKS)
     if is_carried:
         study.pool.offline = set(study.pool.validator_keys)
@@ -152,7 +145,7 @@ def test_audit_needs_its_drawn_auditors(is_passed, is_carried):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offset depends on secret audits")
 def test_audit_cannot_start_at_a_chosen_offset():
-    study = create_study(40, scoring=REVISED, replays_per_validator=4)
+    study = create_study(40, replays_per_validator=4)
     study.run_round(WORKS)
     body = (record := study.run_round({})).body
     audit = body.evidence.audits[0]
@@ -168,7 +161,7 @@ def test_audit_cannot_start_at_a_chosen_offset():
 
 @pytest.mark.parametrize("validator_count", [10, 30])
 def test_unfinished_audits_verify_while_validators_change(validator_count):
-    study = create_study(validator_count, scoring=REVISED, replays_per_validator=2, quorum_size=2)
+    study = create_study(validator_count, replays_per_validator=2, quorum_size=2)
     state, keys, rng = study.pool.machine.pool, study.pool.validator_keys, random.Random(0)
     stakes = dict(state.stakes)
     for _ in range(10):
@@ -296,7 +289,7 @@ def test_real_penalties_verify(strategy):
 
 
 def test_waivers_and_absent_auditors_verify():
-    study = create_study(13, scoring=REVISED, replays_per_validator=3)
+    study = create_study(13, replays_per_validator=3)
     for number in range(1, 13):
         study.pool.offline = set(study.pool.validator_keys[: number % 4])
         if number in (4, 7):
@@ -318,7 +311,7 @@ def test_abandoned_round_with_equal_updates_verifies(monkeypatch):
     aliases = dict.fromkeys(digests, digests[0])
     for name in ("get_checksum", "compute_update_sketch"):
         monkeypatch.setattr(world, name, apply_aliases(getattr(world, name), aliases))
-    pool = create_pool(7, scoring=REVISED)
+    pool = create_pool(7)
     pool.is_entry_lost = lambda entry: isinstance(entry, entries.ModelEntry)
     pool.start_round([keys[digest] for digest in digests])  # the last commit keeps the weight
     while not pool.machine.get_status().is_overdue:
@@ -337,8 +330,6 @@ def test_worker_of_version_1_that_returns_after_four_rounds_verifies():
     for works in ({key: HONEST_WORK}, {}, {}, {}, {}, {key: HONEST_WORK}):
         study.run_round(works)
     assert any(study.records[-1].body.audited_key_mask)
-    records = [
-        change_value(first, "body.opening.protocol_version", lambda _: 1),
-        *study.records[1:],
-    ]
-    assert not any(map(PendingAmounts().add_round, records))
+    frozen = FrozenAmounts()
+    assert not frozen.add_round(change_value(first, "body.opening.protocol_version", lambda _: 1))
+    assert not any(map(PendingAmounts.from_frozen(frozen).add_round, study.records[1:]))

@@ -68,17 +68,16 @@ HONEST_COUNT = 4  # the other workers fail every audit
 
 
 def create_old_pool(path, version):
-    """Return a paused pool with one round of `version`, whose pay is pending, and its record."""
+    """Return a paused pool of `version` with one round, whose pay is pending, and its record."""
     genesis = create_synthetic_pool(path, parameters=PARAMETERS).genesis
     stakes = {get_public_key(derive_key("validator", index)): 10**9 for index in range(4)}
     segment = replace(genesis.data, held_out_batch_count=10**6)
-    genesis = replace(genesis, format_version=version, stakes=stakes, data=segment)
+    genesis = replace(genesis, stakes=stakes, data=segment)
     (path / "genesis.json").write_bytes(world.encode_genesis(genesis))
     write_segment_record(path, SegmentRecord(segment, b"", 0, (), ""))
     pool, simulation = PoolDirectory(path), create_pool(4)
     machine = simulation.machine = StateMachine(pool.genesis_json, SECRET)
-    simulation.secret, apply_batch = SECRET, machine.apply_batch
-    machine.apply_batch = lambda batch: apply_batch(replace(batch, protocol_version=version))
+    simulation.secret = SECRET
     simulation.propose_entry(entries.SetParameters(replace(PARAMETERS, reveal_window_ms=12_000)))
     keys = list(map(get_public_key, WORKERS))
     simulation.start_round(keys, dict.fromkeys(keys[HONEST_COUNT:], "copy"))
@@ -88,6 +87,7 @@ def create_old_pool(path, version):
         entries.SetStorageNodes(pool.config.storage_nodes),
     ]
     machine.apply_batch(entries.Batch(0, [entries.SetPaused(True), *changes]))
+    machine.pool.protocol_version = version  # as after the conversion of an earlier checkpoint
     (directory := pool.get_node_directory("coordinator-0")).mkdir(parents=True)
     with contextlib.closing(Database(directory / DATABASE_FILE_NAME, pool.pool_id)) as database:
         Archive(database).add_round(record)

@@ -11,7 +11,6 @@ from hearthline.protocol.scoring.credit import MIN_WEIGHT
 from hearthline.protocol.scoring.measurements import (
     LOSS_SCALE,
     MALFORMED_NORM,
-    ScoringConfig,
     ZeroReason,
 )
 from hearthline.protocol.scoring.rules import compute_rules
@@ -39,17 +38,13 @@ def test_poison_below_the_divergence_limit_keeps_its_credit_but_not_its_weight()
     assert score_update(poisoned, baseline=baseline, is_audited=True) == honest
 
 
-@pytest.mark.parametrize(("revision", "is_weighted"), [(1, True), (2, False)])
-def test_poison_that_only_spreads_the_row_gains_loses_its_weight(revision, is_weighted):
-    parameters = replace(OPENING.parameters, scoring=ScoringConfig(revision=revision))
+def test_poison_that_only_spreads_the_row_gains_loses_its_weight():
     honest = TYPICAL._replace(divergence=RULES.max_divergence // 2)
-    baseline = compute_baseline(
-        SPEC, replace(OPENING, parameters=parameters), RULES, [(honest, 64)]
-    )
+    baseline = compute_baseline(SPEC, OPENING, RULES, [(honest, 64)])
     diverged = honest._replace(divergence=RULES.max_divergence)
     assert score_update(diverged, baseline=baseline) == (expected := score_update(honest))
     credit = score_update(diverged._replace(spread=3 * honest.spread), baseline=baseline)
-    assert credit == (expected if is_weighted else expected._replace(weight=MIN_WEIGHT))
+    assert credit == expected._replace(weight=MIN_WEIGHT)
 
 
 @pytest.mark.parametrize(
@@ -66,15 +61,12 @@ def test_poison_that_only_spreads_the_row_gains_loses_its_weight(revision, is_we
 def test_slice_on_which_the_references_diverge_too_zeroes_no_similar_update(
     reference_percent, percent, expected_weight, has_credit
 ):
-    opening = replace(
-        OPENING, parameters=replace(OPENING.parameters, scoring=ScoringConfig(revision=2))
-    )
     reference, update = (
         TYPICAL._replace(divergence=RULES.max_divergence * item // 100)
         for item in (reference_percent, percent)
     )
     credit = score_update(
-        update, baseline=compute_baseline(SPEC, opening, RULES, [(reference, 64)])
+        update, baseline=compute_baseline(SPEC, OPENING, RULES, [(reference, 64)])
     )
     typical = score_update(TYPICAL)
     assert credit.weight == (typical.weight if expected_weight is None else expected_weight)
@@ -84,7 +76,6 @@ def test_slice_on_which_the_references_diverge_too_zeroes_no_similar_update(
 def test_open_training_pays_no_update_at_the_divergence_ceiling():
     opening = replace(
         OPENING,
-        parameters=replace(OPENING.parameters, scoring=ScoringConfig(revision=2)),
         procedure=replace(OPENING.procedure, mode="open"),
     )
     reference = TYPICAL._replace(divergence=RULES.max_divergence * 115 // 100)

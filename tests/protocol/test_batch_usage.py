@@ -6,10 +6,9 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.batch_usage import BatchUsage, sort_round_batches
-from hearthline.protocol.entries import AddData, SetPaused, SetProtocolVersion
-from hearthline.protocol.version import PROTOCOL_VERSION
+from hearthline.protocol.entries import AddData
 from tests.support.committees import run_round
-from tests.support.simulation import create_pool, use_protocol_version
+from tests.support.simulation import create_pool
 
 
 def add_segment(pool, **changes):
@@ -97,18 +96,3 @@ def test_loss_that_rises_with_added_data_is_no_plateau():
     state.process_operator_entry(AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
     assert add_rounds(5, 38, 30, 29, 28, 27, 26, 25, 24) is None
     assert "plateau" in add_rounds(24, 25, 24, 24)
-
-
-def test_upgrade_continues_after_the_batches_of_version_3():
-    pool = create_pool(4)
-    use_protocol_version(pool, 3)
-    add_segment(pool)
-    old_batches = [batch for batches in run_rounds(pool, 3) for batch in batches]
-    assert old_batches == [(0, index) for index in range(9)]
-    pool.propose_entry(SetPaused(True))
-    del pool.machine.apply_batch
-    pool.propose_entry(SetProtocolVersion(PROTOCOL_VERSION))
-    pool.propose_entry(SetPaused(False))
-    new_batches = [batch for batches in run_rounds(pool, 3) for batch in batches]
-    assert set(new_batches).isdisjoint(old_batches)
-    assert {segment_index for segment_index, _ in new_batches} == {0, 1}

@@ -19,7 +19,7 @@ from tests.support.committees import (
     run_until,
     split_results,
 )
-from tests.support.simulation import create_pool, use_protocol_version
+from tests.support.simulation import create_pool
 
 
 @pytest.mark.parametrize("strategy", STRATEGIES)
@@ -141,20 +141,6 @@ def test_commitments_without_a_reveal_cause_no_task_and_no_pay():
     run_until(pool, lambda: pool.machine.committees.is_scored)
     assert len(list_events(pool, tasks.UpdateRevealed | tasks.UpdateTask)) == 2 * 7
     assert [len(leaf.answers.reports) for leaf in finish_round(pool).body.evidence.leaves] == [7]
-
-
-@pytest.mark.parametrize("reveal_count", [10, 200])
-def test_version_3_leaves_each_member_a_row_of_the_first_reveals(reveal_count):
-    pool = create_pool(7, scoring=ScoringConfig(evaluation_budget=8))
-    use_protocol_version(pool, 3)
-    workers = world.build_keys("worker", 200)
-    pool.start_round(workers, unrevealed=set(workers[reveal_count:]))
-    run_until(pool, lambda: pool.machine.committees.is_scored)
-    events = list_events(pool, tasks.UpdateRevealed)
-    rules = finish_round(pool).body.challenge.rules
-    assert rules.row_check_percent == 22 and 10 < rules.whole_row_reveal_count < 100
-    expected_count = min(len(events), 7 * rules.whole_row_reveal_count)
-    assert sum(event.has_whole_row for _, event in events) == expected_count > 0
 
 
 @pytest.mark.parametrize("reveal_count", [10, 200])

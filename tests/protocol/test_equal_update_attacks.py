@@ -39,7 +39,7 @@ def alias_copies(monkeypatch, rng):
 @pytest.mark.parametrize("has_previews", [False, True])
 def test_equal_values_count_once_and_nobody_is_penalized(monkeypatch, has_previews, seed):
     parameters = build_parameters(
-        scoring=ScoringConfig(gradient_batch_count=2, revision=2), reveal_window_ms=30_000
+        scoring=ScoringConfig(gradient_batch_count=2), reveal_window_ms=30_000
     )
     training = replace(parameters.training, shard_sequence_count=16)
     parameters = replace(parameters, training=training, grace_ms=5000)

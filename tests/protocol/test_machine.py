@@ -7,7 +7,7 @@ from devtools.simulation import world
 from hearthline.protocol import entries
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.machine import StateMachine
-from hearthline.protocol.messages import PayoutAddress, Receipt
+from hearthline.protocol.messages import Receipt
 from hearthline.protocol.pool_state import build_initial_state
 from hearthline.protocol.records import DisclosedBatches, Phase
 from hearthline.protocol.scoring.measurements import ZeroReason
@@ -184,7 +184,8 @@ def test_waiting_stake_is_drawn_once_every_serving_validator_has_left():
 def test_deposit_id_of_version_3_is_not_acknowledged_for_another_key(machine):
     first_key, second_key = machine.get_opening().validators[:2]
     for deposit_id in ("transfer-1", first_key):
-        machine.pool.process_operator_entry(entries.RegisterValidator(first_key, 1, deposit_id), 3)
+        machine.pool.process_operator_entry(entries.RegisterValidator(first_key, 1, deposit_id))
+    machine.pool.deposit_keys.clear()  # version 3 has none
     stakes = dict(machine.pool.stakes)
     assert apply_entry(machine, entries.RegisterValidator(first_key, 1, first_key)) is None
     refusal = apply_entry(machine, entries.RegisterValidator(second_key, 1, "transfer-1"))
@@ -279,16 +280,6 @@ def test_settlements_are_numbered_and_cover_only_final_rounds(machine):
     assert machine.pool.settled_rounds == [2, 3]
 
 
-@pytest.mark.parametrize(
-    ("address", "is_valid"), [("0xab", True), ("0xab\n", False), ("ab", False)]
-)
-def test_payout_address_of_version_3_must_match_the_operators_pattern(address, is_valid):
-    machine = open_machine(payout_address_pattern="0x[0-9a-f]+")
-    machine.pool.protocol_version = 3
-    entry = entries.PayoutAddressEntry(world.wrap_message(WORKER, PayoutAddress(address, 1)))
-    assert (apply_entry(machine, entry) is None) == is_valid
-
-
 def test_version_1_pool_opens_no_round_until_it_is_upgraded_and_resumed():
     genesis = world.build_genesis(4, build_parameters())
     state = replace(
@@ -298,8 +289,8 @@ def test_version_1_pool_opens_no_round_until_it_is_upgraded_and_resumed():
     apply_entry(machine, entries.SetStorageNodes(world.STORAGE_NODES))
     assert "pool upgrade" in machine.get_status().waiting_for
     assert apply_entry(machine, entries.SetPaused(False)).code is ErrorCode.UPGRADE_REQUIRED
-    upgrade = entries.UpgradeProtocol(4, genesis.configuration, spent_amount=5)
-    assert apply_entry(machine, replace(upgrade, protocol_version=5)) is not None
+    upgrade = entries.UpgradeProtocol(5, genesis.configuration, spent_amount=5)
+    assert apply_entry(machine, replace(upgrade, protocol_version=6)) is not None
     assert apply_entry(machine, upgrade) is None and machine.get_opening() is None
     apply_entry(machine, entries.SetPaused(False))
     apply_entry(machine, replace(upgrade, spent_amount=0))

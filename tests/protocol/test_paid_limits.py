@@ -49,9 +49,8 @@ def test_gain_on_its_own_rows_pays_an_update_but_not_its_copy(opening, reference
     [
         {"reference": advance_reference({"reference": TYPICAL}, opening=AFTER_ADDITION)},
         {"procedure": replace(OPENING.procedure, mode="open")},
-        {"protocol_version": 3},
     ],
-    ids=["next-round", "open-training", "version-3"],
+    ids=["next-round", "open-training"],
 )
 def test_only_the_excess_counts_in_other_rounds(changes):
     opening = replace(AFTER_ADDITION, **changes)

@@ -1,7 +1,6 @@
 """Pay through the state machine: refunds, partial shards, slots, and audits of earlier rounds."""
 
 import itertools
-from collections import Counter
 
 import msgspec
 import numpy as np
@@ -9,7 +8,6 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
-from devtools.recorded_logs import read_log
 from devtools.simulation import world
 from hearthline.operations.record_checks import StoredRecord, find_stored_problems
 from hearthline.operations.transfer_checks import PendingAmounts
@@ -18,14 +16,12 @@ from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.input_digests import compute_audit_input_digest
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.pool_state import decode_state
-from hearthline.protocol.scoring.measurements import SCORING_REVISION, ScoringConfig
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.simulation import apply_entry, create_pool
 
 WORKERS, SYBILS = world.build_keys("worker", 4), world.build_keys("sybil", 40)
 NEWCOMER = world.build_keys("newcomer", 1)[0]
 HONEST_WORKS, FALSE_WORKS = dict.fromkeys(WORKERS, HONEST_WORK), dict.fromkeys(SYBILS, FALSE_WORK)
-REVISED = ScoringConfig(revision=SCORING_REVISION)
 
 
 def create_study(validator_count=7, **overrides):
@@ -90,7 +86,7 @@ def test_false_updates_of_audited_sybils_do_not_change_honest_pay(gain_ratio):
     trained = [partial | dict.fromkeys(SYBILS, HONEST_WORK), *[partial] * 3]
     attack = partial | dict.fromkeys(SYBILS, Work("copy", gain_ratio))
     control, study = (
-        run_attack([*trained, *[works] * 3], scoring=REVISED, reference_workers=(WORKERS[0],))
+        run_attack([*trained, *[works] * 3], reference_workers=(WORKERS[0],))
         for works in (partial, attack)
     )
     for key in (*WORKERS, NEWCOMER):
@@ -100,7 +96,7 @@ def test_false_updates_of_audited_sybils_do_not_change_honest_pay(gain_ratio):
 
 def test_pending_rewards_of_a_key_that_always_cheats_are_all_forfeited():
     others = dict.fromkeys(SYBILS[1:], HONEST_WORK)  # too many for in-round audits
-    study = run_attack([others | {SYBILS[0]: FALSE_WORK}] * 6, scoring=REVISED)
+    study = run_attack([others | {SYBILS[0]: FALSE_WORK}] * 6)
     rewards = [get_rewards(record).get(SYBILS[0], 0) for record in study.records]
     transfers = (item for record in study.records for item in record.body.transfers)
     forfeited = sum(item.forfeited - item.refunded for item in transfers if item.key == SYBILS[0])
@@ -111,23 +107,12 @@ def test_pending_rewards_of_a_key_that_always_cheats_are_all_forfeited():
 @pytest.mark.parametrize("total_budget", [0, 10**10])
 def test_verify_rejects_a_refund_that_moves_one_unit_to_another_key(total_budget):
     options = {"full_reward_worker_count": 2, "total_budget": total_budget}
-    study = run_attack([FALSE_WORKS] * 3, scoring=REVISED, **options)
+    study = run_attack([FALSE_WORKS] * 3, **options)
     assert list_problems(study) == []
     transfers = next(item for item in study.records if item.header.refunded_amount).body.transfers
     for index, change in ((-1, 1), (-2, -1)):
         transfers[index] = replace(transfers[index], refunded=transfers[index].refunded + change)
     assert " ".join(list_problems(study)).count("from its share of the forfeits") == 2
-
-
-def test_verify_accepts_refunds_of_periods_that_began_before_the_revision():
-    study = create_study()
-    for _ in range(3):
-        study.run_round(HONEST_WORKS | FALSE_WORKS)
-    parameters = replace(study.pool.machine.parameters, scoring=REVISED)
-    study.pool.propose_entry(entries.SetParameters(parameters))
-    study.run_remaining_audits()
-    assert any(item.header.refunded_amount and item.body.refund_inputs for item in study.records)
-    assert list_problems(study) == []
 
 
 def test_verify_rejects_a_refund_beyond_the_shortfall_and_the_forfeits():
@@ -172,10 +157,8 @@ def test_partial_shard_earns_its_share_of_the_audited_median(share, false_gain_r
     assert list_problems(study) == []
 
 
-@pytest.mark.parametrize(
-    ("false_gain_ratio", "expected_ratio"), [(0.1, 1), (0.5, 1 / 1.33), (3, 1.33)]
-)
-def test_reference_workers_limit_a_majority_of_audited_cheaters(false_gain_ratio, expected_ratio):
+@pytest.mark.parametrize("false_gain_ratio", [0.1, 0.5, 3])
+def test_reference_workers_limit_a_majority_of_audited_cheaters(false_gain_ratio):
     study = create_study(full_reward_worker_count=200, reference_workers=(WORKERS[0],))
     study.run_round(HONEST_WORKS | dict.fromkeys(SYBILS[:5], HONEST_WORK))
     works = HONEST_WORKS | dict.fromkeys(SYBILS[:5], Work("copy", false_gain_ratio))
@@ -183,7 +166,7 @@ def test_reference_workers_limit_a_majority_of_audited_cheaters(false_gain_ratio
     parameters = replace(study.pool.machine.parameters, replays_per_validator=1)
     study.pool.propose_entry(entries.SetParameters(parameters))  # too few for in-round audits
     rewards = get_rewards(study.run_round(works))
-    assert rewards[NEWCOMER] / rewards[WORKERS[0]] == pytest.approx(0.45 * expected_ratio, rel=1e-4)
+    assert rewards[NEWCOMER] / rewards[WORKERS[0]] == pytest.approx(0.45, rel=1e-4)
 
 
 @pytest.mark.parametrize(
@@ -240,41 +223,6 @@ def test_unanswerable_audits_do_not_block_others_and_end_once_they_are_answered(
     study.pool.is_entry_lost = lambda entry: False
     study.run_remaining_audits(max_round_count=10)
     assert study.sum_vested(keys) == reward
-
-
-def test_version_2_pay_continues_after_an_upgrade():
-    log, study = read_log(2, "collusion"), create_study(20)
-    machine = StateMachine(log.genesis_json, log.secret)
-    study.records += filter(None, (machine.apply_batch(batch).record for batch in log.batches))
-    fields = msgspec.msgpack.decode(machine.get_checkpoint())  # reduced to the fields of 0.2.0
-    del fields["vesting"]["refunds"], fields["vesting"]["past_tolerances"]
-    del fields["progress"]["reserved_amount"], fields["progress"]["prepaid_amounts"]
-    for table, length in [
-        (fields["vesting"]["accounts"], 4),
-        (fields["established"]["standings"], 2),
-    ]:
-        table.update({key: row[:length] for key, row in table.items()})
-    state = decode_state(msgspec.msgpack.encode(fields | {"settled_rounds": [2]}))
-    accounts = state.vesting.accounts.values()
-    assert any(item.held for item in accounts) and any(item.unaudited for item in accounts)
-    assert any(item.progress and item.progress.auditors for item in accounts)
-    study.pool.genesis_json = log.genesis_json
-    study.pool.machine = StateMachine(log.genesis_json, log.secret, state)
-    study.pool.propose_entry(entries.SetProtocolVersion(4))
-    study.pool.propose_entry(entries.SetPaused(False))
-    workers = world.build_keys("worker", 60)
-    honest_keys = {*workers} - {*workers[::5], *workers[1::20]}
-    study.run_round(dict.fromkeys(sorted(honest_keys), HONEST_WORK))
-    study.run_remaining_audits()
-    awarded, vested = Counter(), Counter()
-    for record in study.records:
-        awarded.update(get_rewards(record))
-        for transfer in record.body.transfers:
-            vested[transfer.key] += transfer.vested
-    assert +vested == {key: awarded[key] for key in honest_keys}
-    validator_reward = sum(record.header.validator_reward for record in study.records)
-    assert state.progress.spent_amount == vested.total() + validator_reward
-    assert (state.settled_rounds, list_problems(study)) == ([2], [])
 
 
 def test_exports_of_lost_rounds_count_as_spent_even_if_their_pay_is_forfeited():

@@ -8,7 +8,7 @@ from devtools.simulation.pool import SimulatedPool
 from devtools.simulation.timing import Timing
 from hearthline.bench.coalition.view import Coalition
 from hearthline.protocol.committees import precomputation, tasks
-from hearthline.protocol.committees.costs import compute_row_gradients_size, count_replay_tokens
+from hearthline.protocol.committees.costs import compute_row_gradients_size
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.scoring.measurements import ScoringConfig
 from hearthline.protocol.scoring.rules import compute_rules
@@ -17,7 +17,6 @@ from tests.support.simulation import (
     build_parameters,
     create_pool,
     open_machine,
-    use_protocol_version,
 )
 
 WORKERS = world.build_keys("worker", 60)
@@ -86,24 +85,6 @@ def start_accusing_round(pool, workers):
     for key in colluders:
         pool.validators[key].thread._ms_per_unit = 0
     return colluders
-
-
-def test_four_colluders_cannot_confirm_false_rows_while_honest_members_compute_whole_rows():
-    scoring, workers = ScoringConfig(evaluation_budget=8), world.build_keys("worker", 350)
-    durations_ms = {"evaluation_time_ms": 8000, "reveal_window_ms": 200_000, "task_timeout_ms": 500}
-    pool = create_pool(13, seats_per_validator=1, scoring=scoring, **durations_ms)
-    use_protocol_version(pool, 3)  # whose first reveals get more rows than the rules state
-    colluders = start_accusing_round(pool, workers)
-    committees = pool.machine.committees
-    leaves = committees.attempt.waves.leaves
-    run_until(pool, lambda: leaves and leaves[0].confirmations)
-    updates = leaves[0].confirmations[0].updates
-    assert len(updates) == 30 and all(update.has_whole_row for update in updates)
-    token_count = count_replay_tokens(world.SPEC, len(updates))
-    pool.offline = set(pool.validator_keys) - colluders
-    record = pool.run_until_final(committees.registry.costs.estimate_compute_ms(token_count))
-    pool.offline = set()
-    assert not any(update.has_false_row for update in (record or finish_round(pool)).body.updates)
 
 
 def test_four_fast_colluders_cannot_confirm_false_rows_in_a_full_pool():

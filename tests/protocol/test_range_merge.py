@@ -20,7 +20,6 @@ from hearthline.protocol.committees.entries import (
 )
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.entries import RevealEntry, StorageStopped
-from hearthline.protocol.records import Phase
 from hearthline.scheduler.hedging import BackupPlanner
 from tests.support.committees import (
     finish_round,
@@ -33,7 +32,6 @@ from tests.support.simulation import (
     apply_entry,
     build_parameters,
     create_pool,
-    use_version_3_deadlines,
 )
 
 WORKERS = world.build_keys("worker", 200)
@@ -66,36 +64,6 @@ def test_only_scoring_precedes_the_seal_and_a_timely_straggler_gets_a_leaf():
     assert (machine.get_status().mean, machine.get_mean_inputs(1).total_weight) == (None, 0)
     apply_entry(machine, reveal)
     pool.down_storage_nodes.clear()
-    updates = {item.commit.key: item for item in finish_round(pool).body.updates}
-    assert updates[reveal.message.key].weight
-
-
-def test_only_finality_waits_for_a_silent_storage_node(monkeypatch):
-    use_version_3_deadlines(monkeypatch)
-    pool = create_pool(20)
-    start_round_with_silent_node(pool)
-    run_until(pool, lambda: pool.machine.get_status().recipe)
-    assert pool.run_until_final(3000) is None
-    assert pool.machine.get_status().phase is Phase.REVEAL
-    timeline_ms = finish_round(pool).diagnostics.timeline_ms
-    assert timeline_ms["final"] == timeline_ms["sealed"]
-
-
-@pytest.mark.parametrize("milestone", ["is_scored", "mean", "step_losses"])
-def test_timely_straggler_gets_a_leaf_and_voids_the_earlier_mean(milestone, monkeypatch):
-    use_version_3_deadlines(monkeypatch)
-    pool = create_pool(20)
-    reveal = start_round_with_silent_node(pool)
-    machine, committees = pool.machine, pool.machine.committees
-    run_until(pool, lambda: getattr(committees, milestone))
-    run_until(pool, lambda: machine.get_mean_inputs(1).sums)
-    stale_mean = world.build_mean(1, machine.get_mean_inputs(1))
-    apply_entry(machine, reveal)
-    pool.down_storage_nodes.clear()
-    assert (machine.get_status().mean, machine.get_status().recipe) == (None, None)
-    run_until(pool, lambda: machine.get_mean_inputs(1).total_weight)
-    apply_entry(machine, stale_mean)
-    assert committees.mean is None
     updates = {item.commit.key: item for item in finish_round(pool).body.updates}
     assert updates[reveal.message.key].weight
 

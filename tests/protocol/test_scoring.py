@@ -6,6 +6,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 from msgspec.structs import replace
 
+from hearthline.compat.v4 import rules as frozen_rules
 from hearthline.operations.pay_defaults import fit_evaluation_budget
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
 from hearthline.protocol.committees.records import AuditResult, AuditTarget, Evidence
@@ -162,7 +163,7 @@ def test_default_evidence_equals_that_of_version_2(length, validator_count):
     spec = replace(SPEC, sequence_length=length)
     old_parameters = replace(PARAMETERS, scoring=replace(PARAMETERS.scoring, evaluation_budget=25))
     for commit_count in (validator_count * count for count in (1, 10, 25, 50)):
-        old = plan_evidence(spec, old_parameters, validator_count, commit_count, 2)
+        old = frozen_rules.plan_evidence(spec, old_parameters, validator_count, commit_count, 2)
         new = plan_evidence(spec, PARAMETERS, validator_count, commit_count)
         assert new[:4] == pytest.approx(old[:4], rel=0.02)
 
@@ -170,7 +171,9 @@ def test_default_evidence_equals_that_of_version_2(length, validator_count):
 def test_capacity_refuses_3000_workers_for_12_validators_of_a_large_model():
     spec = replace(SPEC, sequence_length=128, batch_sequence_count=16)
     assert compute_capacity(spec, PARAMETERS, 12) < 800 <= compute_capacity(SPEC, PARAMETERS, 12)
-    old_capacities = [compute_capacity(item, PARAMETERS, 12, 3) for item in (spec, SPEC)]
+    old_capacities = [
+        frozen_rules.compute_capacity(item, PARAMETERS, 12, 3) for item in (spec, SPEC)
+    ]
     assert old_capacities[0] < 3000 <= old_capacities[1]
 
 

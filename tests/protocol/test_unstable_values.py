@@ -1,7 +1,6 @@
 """Floating-point values on which honest validators differ by any amount, as workers can arrange."""
 
 import pytest
-from msgspec import UNSET
 from msgspec.structs import replace
 
 from devtools.simulation import world
@@ -157,9 +156,7 @@ def test_record_needs_the_signed_review_of_each_conflict(report_count):
         replace(item, answers=replace(item.answers, reports=item.answers.reports[:report_count]))
         for item in evidence.reviews
     )
-    body = replace(
-        record.body, evidence=replace(evidence, reviews=reviews if report_count else UNSET)
-    )
+    body = replace(record.body, evidence=replace(evidence, reviews=reviews if report_count else ()))
     problems = find_evidence_problems(
         pool.machine.pool_id, pool.machine.spec, replace(record, body=body)
     )

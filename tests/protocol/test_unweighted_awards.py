@@ -6,7 +6,7 @@ from devtools.pay_study import HONEST_WORK, Work
 from devtools.simulation import world
 from hearthline.protocol.ledger.vesting import MAX_BACKLOG_ACCOUNT_COUNT, select_separate_keys
 from hearthline.protocol.training.procedure import TrainingConfig
-from tests.protocol.test_pay import REVISED, create_study, get_rewards, list_problems
+from tests.protocol.test_pay import create_study, get_rewards, list_problems
 
 KEYS, (REFERENCE_KEY,) = world.build_keys("worker", 60), world.build_keys("reference", 1)
 DIVERGED_WORK = Work(divergence_ratio=4.2)  # between `max_divergence` and `max_paid_divergence`
@@ -34,7 +34,7 @@ def test_false_update_is_not_merged_and_does_not_vest_by_the_audit_of_another():
 
 
 def test_honest_updates_vest_in_full_beside_sampled_ones():
-    study = run_rounds([HONEST_WORK, DIVERGED_WORK] * 2, scoring=REVISED)
+    study = run_rounds([HONEST_WORK, DIVERGED_WORK] * 2)
     assert len(study.pool.machine.pool.vesting.accounts) > 2 * len(KEYS)
     study.run_remaining_audits()
     assert study.vested_amounts.total() == sum(item.header.worker_reward for item in study.records)
@@ -42,11 +42,12 @@ def test_honest_updates_vest_in_full_beside_sampled_ones():
 
 
 def test_round_without_any_weight_keeps_its_model_and_pays():
-    study = run_rounds([DIVERGED_WORK], DIVERGED_WORK)
+    study = run_rounds([DIVERGED_WORK], Work(gain_ratio=-1))
     (record,) = study.records
     assert record.header.model.digest == record.body.opening.model.digest
     study.run_remaining_audits()
-    assert study.vested_amounts == get_rewards(record) and all(study.vested_amounts.values())
+    rewards = get_rewards(record)
+    assert all(study.vested_amounts[key] == rewards[key] > 0 for key in KEYS)
     works = dict.fromkeys([*KEYS, REFERENCE_KEY], DIVERGED_WORK)
     assert study.run_round(works).header.accepted_count == len(works)
     assert list_problems(study) == []

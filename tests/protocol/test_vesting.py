@@ -15,12 +15,10 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import decode_state
 from hearthline.protocol.shards import Shard
 from hearthline.protocol.training.procedure import TrainingConfig
-from hearthline.protocol.version import PROTOCOL_VERSION, get_rules
 from tests.support.simulation import create_pool
 
 WORKERS = world.build_keys("worker", 60)
 KEY, SEED = WORKERS[0], "0" * 64
-RULES = get_rules(PROTOCOL_VERSION)
 
 
 def build_target(round_number):
@@ -33,7 +31,7 @@ def add_awards(ledger, amounts_by_round, seed=SEED):
 
 
 def start_audit(ledger, seed=SEED):
-    (request,) = ledger.build_requests([KEY], Parameters(), RULES, seed)
+    (request,) = ledger.build_requests([KEY], Parameters(), seed)
     ledger.start_audits([KEY])
     return request
 
@@ -123,8 +121,8 @@ def test_false_update_in_a_diluted_round_expects_no_refund():
         ledger.settle_round(number, SEED, awards, [], [])
     while ledger.pending_amount:
         number += 1
-        queue, seed = ledger.list_audit_queue(number, RULES), hash_tagged("test", number)
-        requests = ledger.build_requests(queue, Parameters(), RULES, seed)
+        queue, seed = ledger.list_audit_queue(number), hash_tagged("test", number)
+        requests = ledger.build_requests(queue, Parameters(), seed)
         audits = [AuditResult(item.target, item.target.round_number == 1) for item in requests]
         ledger.start_audits(queue)
         transfers = ledger.settle_round(number, seed, [], audits, [])
@@ -193,11 +191,8 @@ def test_operator_can_waive_the_audits_of_a_round_that_cannot_be_replayed():
     assert ledger == VestingLedger()
 
 
-@pytest.mark.parametrize(
-    ("version", "newcomer_age", "is_newcomer_first"),
-    [(3, 16, True), (3, 15, False), (2, 39, False)],
-)
-def test_key_without_held_pay_is_audited_at_a_lower_age(version, newcomer_age, is_newcomer_first):
+@pytest.mark.parametrize(("newcomer_age", "is_newcomer_first"), [(16, True), (15, False)])
+def test_key_without_held_pay_is_audited_at_a_lower_age(newcomer_age, is_newcomer_first):
     ledger, newcomer = VestingLedger(), WORKERS[1]
     add_awards(ledger, {1: 100, 2: 100})
     run_audit(ledger, 3)
@@ -205,4 +200,4 @@ def test_key_without_held_pay_is_audited_at_a_lower_age(version, newcomer_age, i
     for number in range(50 - newcomer_age, 50):
         award = Award(AuditTarget(number, Shard(newcomer, SEED, 1), b""), 100)
         ledger.settle_round(number, SEED, [award], [], [])
-    assert (ledger.list_audit_queue(50, get_rules(version))[0] == newcomer) == is_newcomer_first
+    assert (ledger.list_audit_queue(50)[0] == newcomer) == is_newcomer_first

@@ -7,15 +7,12 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from devtools.recorded_logs import read_log
 from hearthline.protocol import entries
 from hearthline.protocol.committees.records import AuditProgress
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.ledger.refunds import Award
 from hearthline.protocol.ledger.transfers import TransferReason
 from hearthline.protocol.ledger.vesting import VestingLedger
-from hearthline.protocol.machine import StateMachine
-from hearthline.protocol.version import PROTOCOL_VERSION
 from tests.protocol.test_vesting import (
     KEY,
     SEED,
@@ -46,23 +43,6 @@ def test_later_rounds_stay_pending_and_are_audited_in_proportion(is_held):
             assert run_audit(ledger, 7, is_passed=False) == (6, 0, 1000 // divisor)
     shares = {number: count / counts.total() for number, count in counts.items()}
     assert shares == pytest.approx({3: 0.1, 4: 0.6, 5: 0.3}, abs=0.04)
-
-
-def test_waiver_after_an_upgrade_vests_no_later_round_and_finally_everything():
-    log = read_log(3, "collusion")
-    machine = StateMachine(log.genesis_json, log.secret)
-    records = list(filter(None, (machine.apply_batch(batch).record for batch in log.batches)))
-    assert apply_entry(machine, entries.SetProtocolVersion(PROTOCOL_VERSION)) is None
-    ledger, covered_amounts = machine.pool.vesting, Counter()
-    assert ledger.pending_amount
-    for record in records:
-        covered_amounts.update({item.commit.key: item.reward for item in record.body.updates})
-        for _ in range(3):  # once for each tranche
-            ledger.start_audits(list(ledger.accounts))
-            for transfer in ledger.waive_audits(record.header.round_number):
-                covered_amounts[transfer.key] -= transfer.vested
-        assert min(covered_amounts.values()) >= 0
-    assert not ledger.pending_amount
 
 
 def create_pool_with_pending_pay():

@@ -77,7 +77,7 @@ async def test_declarations_are_stored_only_once_for_a_key_with_a_slot(cluster):
         SigningKey.generate(), cluster.pool.pool_id, opening, data, 64, salt="0" * 64
     )
     request = second.commit_request
-    undeclared = replace(request.body, declarations_digest=msgspec.UNSET)
+    undeclared = replace(request.body, declarations_digest=None)
     undeclared = replace(second, commit=sign_message(signing_key, cluster.pool.pool_id, undeclared))
     for message, expected in [
         (unreserved.commit_request, "no_reservation"),

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.scoring.baseline import compute_baseline
 from hearthline.protocol.scoring.credit import compute_min_excess
-from hearthline.protocol.scoring.measurements import LOSS_SCALE, ScoringConfig, ZeroReason
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, ZeroReason
 from hearthline.worker.delivery import SubmissionSender
 from tests.protocol.test_scoring import PARAMETERS, RULES, SPEC, TYPICAL, build_opening
 
@@ -20,7 +20,7 @@ def build_result(measurement, reason=None):
 
 @pytest.mark.parametrize("reason", [ZeroReason.HARMFUL, ZeroReason.NOT_FROM_SHARD])
 async def test_logged_limit_follows_the_reference_updates(reason):
-    opening = build_opening(replace(PARAMETERS, scoring=ScoringConfig(revision=2)))
+    opening = build_opening(PARAMETERS)
     rules = replace(RULES, min_excess=None)
     reference = TYPICAL._replace(divergence=rules.max_divergence)
     measurement = TYPICAL._replace(divergence=2 * rules.max_divergence, excess=0)

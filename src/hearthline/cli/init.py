@@ -218,12 +218,12 @@ def _describe_pay(parameters: "Parameters") -> dict[str, str]:
 
 
 def _print_summary(pool: "PoolDirectory", report: "DataReport", as_json: bool) -> None:
-    from hearthline.compat.v1.state import load_initial_state
+    from hearthline.compat.replay import load_initial_state
     from hearthline.operations.administration import compute_forecast
     from hearthline.protocol.arithmetic.tensors import build_update_header
 
     genesis, spec = pool.genesis, pool.genesis.model
-    state = load_initial_state(pool.genesis_json)
+    state, _ = load_initial_state(pool.genesis_json)
     forecast = compute_forecast(state.remaining_round_count, state.parameters)
     training = state.parameters.training
     token_count = genesis.data.training_sequence_count * spec.sequence_length

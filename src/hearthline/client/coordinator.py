@@ -22,7 +22,7 @@ from hearthline.client.wire import (
     ValidatorHeartbeat,
     create_decoder,
 )
-from hearthline.compat.v1 import views
+from hearthline.compat import views
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.committees.messages import FeedRequest, Report, SumClaim
 from hearthline.protocol.committees.records import TreeView, ValidatorResult
@@ -100,12 +100,16 @@ class CoordinatorClient(StatusClient):
 
     async def get_header(self, round_number: int, wait: bool = False) -> RoundHeader:
         """Return the header of a final round; with `wait`, wait until the round is final."""
+        return views.decode_header(await self.get_header_json(round_number, wait))
+
+    async def get_header_json(self, round_number: int, wait: bool = False) -> bytes:
+        """Return the stored bytes of the result of `get_header`."""
         while True:
             wait_ms = self.choose_wait_ms() if wait else 0
             path = f"/v1/rounds/{round_number}?wait_ms={wait_ms}"
             header = bytes(await self.send_request(path, msgspec.Raw, wait_ms=wait_ms))
             if header != b"null":
-                return views.decode_header(header)
+                return header
 
     async def get_headers(self, first: int = 1, limit: int = MAX_PAGE_SIZE) -> list[RoundHeader]:
         """Return up to `limit` headers of final rounds, in order, from round `first` on."""

@@ -16,7 +16,7 @@ from hearthline.client.wire import (
     create_decoder,
     is_round_published,
 )
-from hearthline.compat.v1 import views
+from hearthline.compat import views
 from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.records import PoolInfo, Status, WorkerStatement
 from hearthline.timing import STALL_TIMEOUT_S

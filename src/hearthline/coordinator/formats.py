@@ -43,14 +43,18 @@ class LogBatch(msgspec.Struct, Generic[ProposalT], frozen=True, kw_only=True):
     applied_index: int | msgspec.UnsetType = msgspec.UNSET
 
 
-class Version1Batch(msgspec.Struct, frozen=True):
-    """A log record that release 0.1.0 wrote."""
+class FrozenBatch(msgspec.Struct, frozen=True, kw_only=True):
+    """A log record that an earlier release wrote. Version 1 lacks the fields with defaults."""
 
-    format_version: Literal[1]
+    format_version: Literal[1, 2]
+    protocol_version: Literal[1, 2, 3, 4] = 1
     time_ms: int
     writer: str
     origin: str | None
+    final_round_number: int = 0
+    header_digest: Digest | None = None
     proposals: list[Proposal[msgspec.Raw]]
+    is_confirmation: bool = False
 
 
 class StoredOutcome(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -106,7 +110,7 @@ class Snapshot(msgspec.Struct, frozen=True):
 _BATCH_DECODER = msgspec.json.Decoder(LogBatch[Proposal[Entry]])
 
 
-def decode_batch(record: LogRecord) -> LogBatch[Proposal[Entry]] | Version1Batch:
+def decode_batch(record: LogRecord) -> LogBatch[Proposal[Entry]] | FrozenBatch:
     """Decode `record`, or raise if this release cannot apply it."""
     try:
         batch = _BATCH_DECODER.decode(record.data)
@@ -114,9 +118,9 @@ def decode_batch(record: LogRecord) -> LogBatch[Proposal[Entry]] | Version1Batch
             return batch
         problem = f"its protocol_version is {batch.protocol_version}, expected {PROTOCOL_VERSION}"
     except msgspec.DecodeError as error:
-        with suppress(msgspec.DecodeError):
-            return msgspec.json.decode(record.data, type=Version1Batch)
         problem = str(error)
+    with suppress(msgspec.DecodeError):
+        return msgspec.json.decode(record.data, type=FrozenBatch)
     raise HearthlineError(
         f"cannot apply log record {record.position.index} ({problem}); "
         "upgrade this coordinator to the release of its peers"

@@ -9,7 +9,7 @@ from hearthline.client.concurrency import open_task_group
 from hearthline.coordinator.concurrency import Waiters
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.read_ahead import ReadAheadBuffer
-from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
+from hearthline.coordinator.replica import OutdatedRoundError, Replica
 from hearthline.coordinator.replication.log import (
     Log,
     LogPosition,
@@ -114,11 +114,11 @@ class LogReader:
                     records = await self._log.read_records(replica.position, COORDINATOR_TIMEOUT_S)
                     replica.apply_records(records)
                     self.is_replica_verified, delay_s = True, 0
-            except OpenVersion1RoundError as error:
+            except OutdatedRoundError as error:
                 if not self._peers.urls:
                     raise
                 await restore_from_peers(replica, self._peers)
-                if replica.has_open_version_1_round:
+                if replica.has_outdated_round:
                     _logger.error("no running peer has finished the round: %s", error)
                     delay_s = COORDINATOR_TIMEOUT_S
             except LogTrimmedError:

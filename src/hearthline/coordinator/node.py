@@ -38,7 +38,7 @@ from hearthline.coordinator.monitoring import CoordinatorCollector, get_health
 from hearthline.coordinator.openapi import build_openapi
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.presence import log_offline_validators
-from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
+from hearthline.coordinator.replica import OutdatedRoundError, Replica
 from hearthline.coordinator.replication.factory import open_log
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.snapshots import run_trimming
@@ -93,7 +93,7 @@ async def run_coordinator(
         replica = Replica(pool.genesis_json, pool.secret, database)
         try:
             replica.apply_snapshot(await database.run_query(read_snapshot))
-        except OpenVersion1RoundError:
+        except OutdatedRoundError:
             if not peer_urls:  # otherwise a peer may have a later checkpoint
                 raise
         log = await stack.enter_async_context(open_log(pool, name, directory))

@@ -21,6 +21,7 @@ from hearthline.client.wire import (
     PublicationResponse,
     WorkerResult,
 )
+from hearthline.compat import views
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.protocol.committees.messages import FeedRequest
@@ -40,6 +41,7 @@ from hearthline.protocol.genesis import DataSegment
 from hearthline.protocol.messages import CoordinatorUrls
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase, PoolInfo, RoundHeader, Status, WorkerStatement
+from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.service.connections import Priority, find_connection
 from hearthline.service.relay import PUBLICATION_PATH, LongPollQuery, PublicationQuery
 from hearthline.timing import REQUEST_TIMEOUT_S
@@ -121,7 +123,7 @@ async def get_publication(
     opening, number = replica.machine.get_opening(), replica.machine.pool.final_round_number
 
     async def sign_publication() -> Raw:
-        header, signature = await read_signed_header(coordinator, number)
+        header, signature = await _read_published_header(coordinator, number)
         pool, worker_opening = coordinator.pool, opening and replace(opening, validators=())
         body = Publication(status, header, signature, worker_opening, pool.config.coordinator_urls)
         return Raw(msgspec.json.encode(sign_message(pool.signing_key, pool.pool_id, body)))
@@ -129,7 +131,7 @@ async def get_publication(
     cache_key, result = ("publication", replica.position.index), None
     publication = await coordinator.response_cache.get_value(cache_key, sign_publication)
     is_requested = parameters.round_number == number
-    if parameters.key and is_requested and (await read_signed_header(coordinator, number))[0]:
+    if parameters.key and is_requested and (await _read_published_header(coordinator, number))[0]:
         result = await replica.archive.get_worker_result(number, parameters.key)
     return PublicationResponse(status.now_ms, publication, result)
 
@@ -141,11 +143,16 @@ async def read_signed_header(
     metadata = round_number and await coordinator.replica.archive.get_metadata(round_number)
     if not metadata or "signature" not in metadata.unhashed_fields:
         return None, None
-    fields = msgspec.json.encode([metadata.header, metadata.unhashed_fields["signature"]])
-    return _SIGNED_HEADER_DECODER.decode(fields)
+    signature = msgspec.json.encode(metadata.unhashed_fields["signature"])
+    return views.decode_header(metadata.header), msgspec.json.decode(signature)
 
 
-_SIGNED_HEADER_DECODER = msgspec.json.Decoder(tuple[RoundHeader, Signature])
+async def _read_published_header(
+    coordinator: Coordinator, round_number: int
+) -> tuple[RoundHeader, Signature] | tuple[None, None]:
+    """Omit the header of an earlier version, whose signature holds only for its stored bytes."""
+    signed = await read_signed_header(coordinator, round_number)
+    return signed if signed[0] and signed[0].protocol_version == PROTOCOL_VERSION else (None, None)
 
 
 async def _wait_for_status(

@@ -10,7 +10,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec import Raw
 
-from hearthline.compat.v1 import state as version_1
+from hearthline.compat.replay import load_initial_state, load_state
 from hearthline.coordinator.archive import Archive
 from hearthline.coordinator.clock import PoolClock
 from hearthline.coordinator.concurrency import Waiters
@@ -18,11 +18,11 @@ from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import (
     AddressChange,
     Checkpoint,
+    FrozenBatch,
     LogBatch,
     Proposal,
     Snapshot,
     StoredOutcome,
-    Version1Batch,
     decode_batch,
 )
 from hearthline.coordinator.ledger_tables import close_settlement
@@ -53,7 +53,7 @@ RESULTS_PER_S = 30_000  # that the coordinators of a pool send to home nodes at 
 _logger = logging.getLogger(__name__)
 
 
-class OpenVersion1RoundError(LogTrimmedError):
+class OutdatedRoundError(LogTrimmedError):
     """The log opens a round under rules that this release lacks; only a checkpoint gets past it."""
 
 
@@ -75,9 +75,9 @@ class Replica:
     """
 
     def __init__(self, genesis_json: bytes, secret: bytes, database: Database) -> None:
-        self.machine = StateMachine(
-            genesis_json, secret, version_1.load_initial_state(genesis_json)
-        )
+        # `frozen_replay` follows the records of earlier releases, until this release logs one.
+        state, self.frozen_replay = load_initial_state(genesis_json)
+        self.machine = StateMachine(genesis_json, secret, state)
         self.database = database
         self.archive = Archive(database)
         self.clock = PoolClock()
@@ -85,8 +85,7 @@ class Replica:
         self.writer: str | None = None  # the coordinator that appended the last record
         self.origin: str | None = None  # the digest of a restored state, until the first record
         self.may_lack_settlements = False
-        self.has_open_version_1_round = False
-        self.ignores_version_1_rounds = False  # set by a restore, which skips the open round
+        self.skips_outdated_round = False  # set by a restore, which skips the open round
         self.applied_time = time.monotonic()
         self.publication_end_time = -math.inf  # until then, the latest round's polls have priority
         self.entry_count = 0
@@ -109,12 +108,16 @@ class Replica:
         """Whether a final round awaits its confirmation. Its result must not be served yet."""
         return self._unconfirmed is not None
 
+    @property
+    def has_outdated_round(self) -> bool:
+        """Whether an earlier release has opened a round after the latest checkpoint."""
+        return self.frozen_replay is not None and self.frozen_replay.has_opened_round
+
     def describe_outdated_round(self) -> str | None:
         """Return the remedy if an earlier release has left a round open, else None."""
-        pool = self.machine.pool
-        is_open = self.has_open_version_1_round or self.machine.get_opening() is not None
-        if pool.protocol_version == PROTOCOL_VERSION or not is_open:
+        if not self.has_outdated_round:
             return None
+        pool = self.machine.pool
         release = f"0.{pool.protocol_version}.0"
         return (
             f"round {pool.next_round_number - 1} was opened by release {release}, which alone can "
@@ -157,13 +160,13 @@ class Replica:
         ):
             is_restored = checkpoint.position == LOG_START
             self.origin = compute_digest(checkpoint.machine_state) if is_restored else None
-            state = version_1.load_state(checkpoint.machine_state)
+            state, self.frozen_replay = load_state(checkpoint.machine_state)
             self.machine = StateMachine(self._genesis_json, self._secret, state)
             self.position = checkpoint.position
             self._checkpoint_tree_view = checkpoint.final_tree_view
             self.may_lack_settlements = checkpoint.may_lack_settlements
             self._stored_outcomes = dict(checkpoint.stored_outcomes)
-            self._status, self._unconfirmed, self.has_open_version_1_round = None, None, False
+            self._status, self._unconfirmed = None, None
             self.clock.observe_timestamp(self.machine.time_ms)
             self._save_checkpoint(checkpoint)
             self.notify_all()
@@ -200,10 +203,12 @@ class Replica:
         batch, previous_version = decode_batch(record), self.machine.status_version
         self._check_origin(batch.origin)
         round_record = None
-        if isinstance(batch, Version1Batch):
-            self._apply_version_1_batch(batch)
+        if isinstance(batch, FrozenBatch):
+            self._apply_frozen_batch(batch)
         elif not self._precedes_finality(batch):
+            self._check_outdated_round(may_skip=False)
             self._check_header_digest(batch)
+            self.frozen_replay = None
             self.confirm_round(defers_checkpoint=batch.is_confirmation)
             index = batch.applied_index
             index = self.position.index if index is msgspec.UNSET else index
@@ -218,7 +223,7 @@ class Replica:
         is_checkpoint_due &= not self.has_unconfirmed_round
         if round_record is not None:
             self._unconfirmed, self._final_index = round_record, self.position.index
-        elif is_checkpoint_due and not (isinstance(batch, Version1Batch) or batch.is_confirmation):
+        elif is_checkpoint_due and not (isinstance(batch, FrozenBatch) or batch.is_confirmation):
             self._save_checkpoint(self._build_checkpoint())
         self.waiters.notify_topic("writer")
         self.waiters.notify_topic("applied")
@@ -241,25 +246,42 @@ class Replica:
                 f"the log continues state {origin}, but the restored database holds {self.origin}"
             )
 
-    def _check_header_digest(self, batch: LogBatch[Proposal[Entry]]) -> None:
+    def _check_header_digest(self, batch: LogBatch[Proposal[Entry]] | FrozenBatch) -> None:
         pool = self.machine.pool
-        if batch.header_digest != pool.previous_digest:
+        if batch.header_digest not in (None, pool.previous_digest):
             raise LogDivergedError(
                 f"{batch.writer} computed header {batch.header_digest} for round "
                 f"{batch.final_round_number}, but this coordinator computed {pool.previous_digest} "
                 f"for round {pool.final_round_number}; install the release that {batch.writer} runs"
             )
 
-    def _apply_version_1_batch(self, batch: Version1Batch) -> None:
-        if self.ignores_version_1_rounds or not self.has_open_version_1_round:
-            entries: list[Raw] = self._collect_entries(batch.proposals)[0]
-            result = version_1.apply_v1_batch(self.machine.pool, batch.time_ms, entries)
-            self.has_open_version_1_round |= result.opens_round
-            self.clock.observe_timestamp(batch.time_ms)
-            for entry in result.addresses:
-                self._store_address(entry, self.machine.pool.final_round_number)
-        if self.has_open_version_1_round and not self.ignores_version_1_rounds:
-            raise OpenVersion1RoundError(self.describe_outdated_round())
+    def _apply_frozen_batch(self, batch: FrozenBatch) -> None:
+        """Apply a record of an earlier release. A restore skips an open round, but no final one."""
+        if (replay := self.frozen_replay) is None:
+            raise LogDivergedError(
+                f"{batch.writer} logged a record of protocol version {batch.protocol_version} "
+                f"after those of version {PROTOCOL_VERSION}; upgrade every coordinator"
+            )
+        is_final = batch.final_round_number > replay.pool.final_round_number
+        self._check_outdated_round(may_skip=self.skips_outdated_round and not is_final)
+        self._check_header_digest(batch)
+        self.clock.observe_timestamp(batch.time_ms)
+        if batch.is_confirmation:
+            return
+        entries: list[Raw] = self._collect_entries(batch.proposals)[0]
+        effects = replay.apply_batch(batch.protocol_version, batch.time_ms, entries)
+        self.machine.pool = replay.pool
+        for entry, refunds in effects:
+            if isinstance(entry, PayoutAddressEntry):
+                self._store_address(entry, replay.pool.final_round_number)
+            else:
+                self._store_settlement(entry, refunds)
+                self.may_lack_settlements = False
+        self._check_outdated_round(may_skip=self.skips_outdated_round)
+
+    def _check_outdated_round(self, *, may_skip: bool) -> None:
+        if self.has_outdated_round and not may_skip:
+            raise OutdatedRoundError(self.describe_outdated_round())
 
     def _apply_batch(self, batch: LogBatch[Proposal[Entry]]) -> RoundRecord | None:
         entries, offsets = self._collect_entries(batch.proposals)

@@ -91,6 +91,7 @@ def rebase_database(
         replica = _replay_snapshot(pool, read_snapshot(connection), database)
         machine, state = replica.machine, replica.machine.pool
         drawn_keys = opening.validators if (opening := machine.get_opening()) else ()
+        drawn_keys += replica.frozen_replay.drawn_keys if replica.frozen_replay else ()
         check_settlement_files(pool, read_summaries(connection))
         settlements = read_settlement_files(pool, len(state.settled_rounds) + 1)
         state.settled_rounds += [
@@ -186,6 +187,7 @@ def _compute_batch_usage(
     if opening:
         batch_count += opening.parameters.scoring.gradient_batch_count + 1
     usage = copy.deepcopy(state.batch_usage)
+    usage.raise_used_counts({segment.held_out_root: 0 for segment in state.data})
     if changes.are_batches_lost:
         usage.raise_used_counts(
             {item.held_out_root: item.held_out_batch_count for item in segments}
@@ -261,7 +263,7 @@ def _replace_storage_nodes(
 
 def _replay_snapshot(pool: PoolDirectory, snapshot: Snapshot, database: Database) -> Replica:
     replica = Replica(pool.genesis_json, pool.secret, database)
-    replica.ignores_version_1_rounds = True
+    replica.skips_outdated_round = True
     replica.apply_snapshot(snapshot)
     replica.confirm_round()
     database.flush_changes()

@@ -12,7 +12,7 @@ from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import Snapshot
 from hearthline.coordinator.ledger_tables import count_settlements, read_summaries
 from hearthline.coordinator.peers import Peers
-from hearthline.coordinator.replica import OpenVersion1RoundError, Replica
+from hearthline.coordinator.replica import OutdatedRoundError, Replica
 from hearthline.coordinator.replication.log import (
     LOG_START,
     Log,
@@ -86,7 +86,7 @@ async def restore_from_peers(replica: Replica, peers: Peers) -> None:
             break
         try:
             await _restore_from_peer(replica, peers, name)
-        except (RefusedError, msgspec.DecodeError, OpenVersion1RoundError) as error:
+        except (RefusedError, msgspec.DecodeError, OutdatedRoundError) as error:
             _logger.warning("cannot restore the snapshot of %s: %s", name, error)
             continue
         _logger.info("restored the snapshot of %s at index %d", name, replica.position.index)

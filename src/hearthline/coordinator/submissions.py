@@ -8,7 +8,7 @@ from typing import Any
 from msgspec import UNSET, UnsetType
 
 from hearthline.client.coordinator import Outcome as SignedOutcome
-from hearthline.compat.v1.views import decode_update_result
+from hearthline.compat.views import decode_update_result
 from hearthline.coordinator import ledger_tables
 from hearthline.coordinator.addresses import check_address_format, check_address_limits
 from hearthline.coordinator.concurrency import RateLimiter

@@ -127,8 +127,14 @@ def _compute_concurrency(spec: ModelSpec) -> int:
     return min(_MAX_CONCURRENT_FETCHES, 1 + _MAX_FETCHED_SIZE // (2 * spec.value_count))
 
 
-async def check_duplicates(storage: StorageClient, spec: ModelSpec, body: RoundBody) -> None:
-    """Raise unless the pairs in `Evidence.duplicates` have equal values, and none is missing."""
+async def check_duplicates(
+    storage: StorageClient,
+    spec: ModelSpec,
+    body: RoundBody,
+    equal_pairs: Iterable[tuple[int, int]],
+    distinct_indexes: Iterable[int],
+) -> None:
+    """Raise unless the updates of `equal_pairs` have equal values, and no two of the others do."""
 
     async def hash_values(index: int) -> Digest:
         reveal = body.updates[index].reveal
@@ -136,13 +142,13 @@ async def check_duplicates(storage: StorageClient, spec: ModelSpec, body: RoundB
         data = await fetch_recorded_blob(storage, reveal, f"update {index}")
         return compute_digest(_get_values(spec, data).tobytes())
 
-    for index, equal_index in body.evidence.duplicates or ():
+    for index, equal_index in equal_pairs:
         if await hash_values(index) != await hash_values(equal_index):
             raise HearthlineError(f"update {index} is not a duplicate of update {equal_index}")
     groups = defaultdict(list)  # equal values have equal exact measurements
-    for index, update in enumerate(body.updates):
-        if update.weight and update.measurement:
-            groups[update.measurement.norm, update.measurement.gain].append(index)
+    for index in distinct_indexes:
+        if measurement := body.updates[index].measurement:
+            groups[measurement.norm, measurement.gain].append(index)
     for indexes in (group for group in groups.values() if len(group) > 1):
         if len({await hash_values(index) for index in indexes}) < len(indexes):
             raise HearthlineError(f"two of the weighted updates {indexes} have equal values")

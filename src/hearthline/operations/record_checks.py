@@ -6,9 +6,19 @@ import msgspec
 from msgspec import Raw
 from msgspec.structs import replace
 
-from hearthline.compat.v1.checks import compare_values, find_v1_problems
-from hearthline.compat.v1.views import decode_record
-from hearthline.operations.transfer_checks import find_transfer_problems, recompute_rewards
+from hearthline.compat import views
+from hearthline.compat.conversion import convert_value
+from hearthline.compat.replay import load_initial_state
+from hearthline.compat.v1 import views as frozen_views
+from hearthline.compat.v1.checks import find_v1_problems
+from hearthline.compat.v4 import record_checks as frozen_checks
+from hearthline.compat.v4.transfer_checks import PendingAmounts as FrozenAmounts
+from hearthline.compat.v4.transfer_checks import compare_values
+from hearthline.operations.transfer_checks import (
+    PendingAmounts,
+    find_transfer_problems,
+    recompute_rewards,
+)
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.committees.penalties import check_penalties
 from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
@@ -26,10 +36,12 @@ from hearthline.protocol.records import (
 from hearthline.protocol.rounds.windows import compute_deadlines
 from hearthline.protocol.scoring.baseline import compute_recorded_baseline
 from hearthline.protocol.scoring.credit import Credit, compute_credit
-from hearthline.protocol.scoring.measurements import Baseline, ZeroReason
+from hearthline.protocol.scoring.measurements import Baseline, Reference, ZeroReason
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
+from hearthline.protocol.training.procedure import ScheduleState
 from hearthline.protocol.training.schedule import advance_schedule, choose_step, compute_procedure
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 
 class _HashedParts(msgspec.Struct):
@@ -38,20 +50,40 @@ class _HashedParts(msgspec.Struct):
 
 
 class StoredRecord:
-    """The JSON `data` of a record of either version, with its digests and its decoded view."""
+    """The JSON `data` of a record of any version, with its digests and its decoded view.
+
+    A record of an earlier version is checked in its `frozen` form.
+    """
 
     def __init__(self, data: bytes) -> None:
         parts = msgspec.json.decode(data, type=_HashedParts)
         self.data = data
         self.header_digest = compute_header_digest(parts.header)
         self.body_digest = compute_body_digest(parts.body)
-        self.view = decode_record(data)
+        self.view = views.decode_record(data)
+        is_frozen = self.view.header.protocol_version < PROTOCOL_VERSION
+        self.frozen = frozen_views.decode_record(data) if is_frozen else None
 
     def is_authentic(self, pool_id: Digest, genesis: Genesis, round_number: int) -> bool:
         """Return whether the pool signed this header and body as round `round_number`."""
         statement = HeaderStatement(round_number, self.header_digest)
         is_signed = is_header_signed(pool_id, genesis.pool_key, statement, self.view.signature)
         return is_signed and self.view.header.body_digest == self.body_digest
+
+
+class LedgerHistory:
+    """Follows the pending amounts from round 1 on, each round under the rules of its version."""
+
+    def __init__(self) -> None:
+        self.pending: FrozenAmounts | PendingAmounts = FrozenAmounts()
+
+    def add_round(self, stored: StoredRecord) -> list[str]:
+        """Apply the next round's awards and transfers, and return their problems."""
+        if isinstance(self.pending, FrozenAmounts):
+            if stored.frozen:
+                return self.pending.add_round(stored.frozen)
+            self.pending = PendingAmounts.from_frozen(self.pending)
+        return self.pending.add_round(stored.view)
 
 
 def find_stored_problems(
@@ -73,7 +105,12 @@ def find_stored_problems(
     statement = HeaderStatement(header.round_number, stored.header_digest)
     if not is_header_signed(pool_id, genesis.pool_key, statement, record.signature):
         yield "the pool key did not sign the header"
-    yield from _check_inheritance(genesis, record, previous.view if previous else None)
+    if stored.frozen:
+        frozen_previous = previous.frozen if previous else None
+        yield from frozen_checks.find_problems(genesis_json, stored.frozen, frozen_previous)
+        return
+    inherited = _compute_inheritance(genesis_json, previous)
+    yield from _check_inheritance(genesis, record, previous.view if previous else None, inherited)
     yield from _check_opening(genesis.model, record)
     yield from _check_deadlines(record, previous.view if previous else None)
     yield from _check_updates(pool_id, genesis.model, record)
@@ -85,10 +122,31 @@ def find_stored_problems(
     yield from find_evidence_problems(pool_id, genesis.model, record)
 
 
+def _compute_inheritance(genesis_json: bytes, previous: StoredRecord | None) -> dict[str, object]:
+    """Return the reference and schedule after `previous`. Version 1 passes on neither."""
+    if previous is None:
+        state, _ = load_initial_state(genesis_json)
+        return {"reference": state.reference} if state.protocol_version > 1 else {}
+    header, body = previous.view.header, previous.view.body
+    if previous.frozen is None:
+        schedule = advance_schedule(body.opening, header)
+        return {"reference": compute_next_reference(body), "schedule": schedule}
+    if header.protocol_version == 1:
+        return {}
+    reference, frozen_schedule = frozen_checks.compute_inheritance(previous.frozen)
+    return {
+        "reference": convert_value(reference, Reference),
+        "schedule": convert_value(frozen_schedule, ScheduleState),
+    }
+
+
 def _check_inheritance(
-    genesis: Genesis, record: RoundRecord, previous: RoundRecord | None
+    genesis: Genesis,
+    record: RoundRecord,
+    previous: RoundRecord | None,
+    inherited: dict[str, object],
 ) -> Iterator[str]:
-    """Check what the opening takes from the round before. Version 1 passes on no reference."""
+    """Check what the opening takes from the round before."""
     header, opening = record.header, record.body.opening
     model = previous.header.model if previous else genesis.initial_model
     expected: dict[str, object] = {
@@ -98,13 +156,8 @@ def _check_inheritance(
         "previous_digest": header.previous_digest,
         "velocity": previous.header.velocity if previous and opening.procedure.momentum else None,
     }
-    if previous is None and genesis.configuration is not None:
-        expected["reference"] = genesis.configuration.reference
-    elif previous is not None and previous.header.protocol_version > 1:
-        expected["reference"] = compute_next_reference(previous.body)
-        expected["schedule"] = advance_schedule(previous.body.opening, previous.header)
     yield from compare_values("the opening's model", opening.model.digest, model.digest)
-    for name, value in expected.items():
+    for name, value in (expected | inherited).items():
         yield from compare_values(f"the opening's {name}", getattr(opening, name), value)
     data = previous.body.opening.data if previous else (genesis.data,)
     if len(opening.data) < len(data) or any(

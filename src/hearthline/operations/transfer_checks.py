@@ -3,9 +3,11 @@
 import sys
 from collections import Counter, defaultdict
 from collections.abc import Iterator
+from typing import Self
 
-from hearthline.compat.v1.checks import compare_values
-from hearthline.compat.v1.state import convert_paid_workers
+from hearthline.compat.conversion import convert_value
+from hearthline.compat.v4 import transfer_checks as frozen_checks
+from hearthline.compat.v4.transfer_checks import compare_values
 from hearthline.operations.tranche_checks import RecordedAward, TrancheBounds
 from hearthline.protocol.committees.audit_checks import ReplayCounter
 from hearthline.protocol.committees.records import AuditTarget
@@ -103,6 +105,19 @@ class PendingAmounts:
         self._last_round = 0
         self._has_lost_rounds = False
 
+    @classmethod
+    def from_frozen(cls, frozen: frozen_checks.PendingAmounts) -> Self:
+        """Continue after the rounds of earlier versions that `frozen` has followed."""
+        pending, state = cls(), vars(frozen)
+        # Attributes without structs keep their values.
+        vars(pending).update({name: state[name] for name in vars(pending).keys() & state.keys()})
+        pending._refunds = convert_value(frozen._refunds, RefundLedger)
+        pending._established = convert_value(frozen._established, EstablishedWorkers)
+        tranches = convert_value(frozen._tranches, dict[str, TrancheBounds])
+        pending._tranches = defaultdict(TrancheBounds, tranches)
+        pending._progress = convert_value(frozen._progress, TrainingProgress)
+        return pending
+
     def list_skipped_checks(self) -> list[str]:
         """Return what the records so far leave unchecked."""
         checks = {
@@ -121,10 +136,6 @@ class PendingAmounts:
         self._last_round = number
         max_budget = self._progress.compute_reward_budget(body.opening.parameters)
         self._progress.spent_amount += header.worker_reward + header.validator_reward
-        if body.opening.protocol_version == 1:  # its rewards were never pending
-            if paid_keys := count_accepted_sequences(body):
-                self._established = convert_paid_workers(paid_keys)
-            return []
         problems = [*self._check_audits(body), *self._check_keys(record)]
         if body.opening.reward_budget > max_budget:
             problems.append(f"reward_budget exceeds the {max_budget} that total_budget leaves")

@@ -9,6 +9,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from hearthline.client.assets import AssetCache
+from hearthline.compat.conversion import remove_dropped_settings
 from hearthline.model.calibration import calibrate_pool
 from hearthline.model.network import Network
 from hearthline.model.presets import ModelOptions
@@ -31,6 +32,7 @@ from hearthline.pool.config_editing import (
 )
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
+from hearthline.pool.toml_file import read_table
 from hearthline.pool.usage_limits import build_usage_limit, read_usage_limits, record_usage_limit
 from hearthline.protocol.entries import (
     SetParameters,
@@ -79,12 +81,15 @@ async def upgrade_pool(
         return UpgradeResult(PROTOCOL_VERSION, changes, ["The pool is already upgraded."])
     previous, notes = await coordinator.get_parameters(), []
     _check_assignments(previous, status, assignments)
-    await _skip_rolled_back_batches(connection, pool, previous, status)
+    if status.protocol_version < 4:
+        await _skip_rolled_back_batches(connection, pool, previous, status)
     if status.protocol_version == 1:
         notes = await _upgrade_version_1(connection, pool, status, assignments, report_line)
     else:
-        await _upgrade_version_2_or_3(connection, pool, previous, status)
+        await _upgrade_later_version(connection, pool, previous, status)
         await apply_assignments(connection, pool, assignments)
+    names = remove_dropped_settings(read_table(pool.config_path).get("parameters", {}))
+    notes += [f"{name} no longer has an effect; delete it from pool.toml." for name in names]
     notes.append("Upgraded. Review pool.toml, then run `hearthline pool resume`.")
     changes = list_parameter_changes(previous, await coordinator.get_parameters())
     return UpgradeResult(PROTOCOL_VERSION, changes, notes)
@@ -150,7 +155,7 @@ def _count_validators(parameters: Parameters, stakes: Iterable[Stake]) -> int:
     )
 
 
-async def _upgrade_version_2_or_3(
+async def _upgrade_later_version(
     connection: PoolClients, pool: PoolDirectory, previous: Parameters, status: Status
 ) -> None:
     """Log the upgrade, with its parameter changes."""
@@ -160,10 +165,10 @@ async def _upgrade_version_2_or_3(
     headers = await coordinator.get_headers(1, status.round_number)
     stakes = (await coordinator.get_stakes()).values()
     parameters = override_parameters(previous, assignments)
-    assignments += list_version_4_assignments(spec, parameters, headers, stakes)
+    if status.protocol_version < 4:
+        assignments += list_version_4_assignments(spec, parameters, headers, stakes)
     parameters = override_parameters(previous, assignments)
     write_parameters(pool.config_path, assignments)
-    # In this order, because only version 3 keeps the parameters under which pending pay was earned.
     upgrade = (SetProtocolVersion(PROTOCOL_VERSION), SetParameters(parameters))
     for outcome in await connection.coordinator.append_entries(upgrade):
         outcome.raise_refusal()

@@ -10,6 +10,8 @@ import msgspec
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.client.wire import BatchPurpose
+from hearthline.compat.v4 import answer_checks as frozen_answers
+from hearthline.compat.v4 import record_checks as frozen_checks
 from hearthline.operations.connection import PoolClients
 from hearthline.operations.recomputation import (
     MissingBlobError,
@@ -19,8 +21,7 @@ from hearthline.operations.recomputation import (
     get_outputs,
     recompute_outputs,
 )
-from hearthline.operations.record_checks import StoredRecord, find_stored_problems
-from hearthline.operations.transfer_checks import PendingAmounts
+from hearthline.operations.record_checks import LedgerHistory, StoredRecord, find_stored_problems
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.committees.penalties import check_penalties
 from hearthline.protocol.crypto import Digest
@@ -61,7 +62,7 @@ class RoundVerifier:
         self._genesis_json = info.genesis_json.encode()
         self._coordinator = coordinator
         self._previous: StoredRecord | None = None
-        self._pending: PendingAmounts | None = None
+        self._ledger: LedgerHistory | None = None
         self._last_indexes: dict[int, int] = {}  # by segment index: its last used batch
         self._unread_round = 0  # the last round whose batches `_last_indexes` lacks
 
@@ -86,17 +87,17 @@ class RoundVerifier:
         stored = self._previous = await self._fetch_record(round_number)
         record, header = stored.view, stored.view.header
         found = find_stored_problems(self._genesis_json, stored, previous)
-        if self._pending is not None:
-            found = itertools.chain(found, self._pending.add_round(record))
+        if self._ledger is not None:
+            found = itertools.chain(found, self._ledger.add_round(stored))
         problems = await asyncio.to_thread(lambda: list(itertools.islice(found, MAX_PROBLEM_COUNT)))
         if header.round_number != round_number:
             problems.append(f"the coordinator returned the record of round {header.round_number}")
-        is_model_checked, skipped_checks = False, self._list_skipped_checks(record)
+        is_model_checked, skipped_checks = False, self._list_skipped_checks(stored)
         try:
             await self._check_batches(record.body)
             await self._check_slashes(record.body)
             if checks_model and not problems:
-                await self._check_model(record)
+                await self._check_model(stored)
                 if count := await self._check_audit_targets(record):
                     skipped_checks.append(f"{count} audited updates that are no longer stored")
                 is_model_checked = True
@@ -123,21 +124,25 @@ class RoundVerifier:
             header.forfeited_amount,
             header.passed_audit_count,
             header.failed_audit_count,
-            self._pending.amounts.total() if self._pending else None,
-            header.refunded_amount or 0,
+            self._ledger.pending.amounts.total() if self._ledger else None,
+            header.refunded_amount,
             skipped_checks,
         )
 
-    def _list_skipped_checks(self, record: RoundRecord) -> list[str]:
-        if record.header.protocol_version == 1:
+    def _list_skipped_checks(self, stored: StoredRecord) -> list[str]:
+        if stored.view.header.protocol_version == 1:
             return ["the signatures of the pool and of the committees, which version 1 lacks"]
         checks = [
             "vested amounts, refunds, first audits, auditors drawn in earlier rounds "
             "and total_budget; pass --first-round 1"
         ]
-        if self._pending is not None:
-            checks = self._pending.list_skipped_checks()
-        keys = check_penalties(self._connection.info.pool_id, record).unchecked_keys
+        if self._ledger is not None:
+            checks = self._ledger.pending.list_skipped_checks()
+        pool_id = self._connection.info.pool_id
+        if stored.frozen:
+            keys = frozen_answers.check_penalties(pool_id, stored.frozen).unchecked_keys
+        else:
+            keys = check_penalties(pool_id, stored.view).unchecked_keys
         return checks + [f"the penalty of {key}, which no recorded vote shows" for key in keys]
 
     async def _check_slashes(self, body: RoundBody) -> None:
@@ -183,7 +188,7 @@ class RoundVerifier:
         """Make the final round `number`, or the genesis if it is 0, the previous round."""
         if self._previous is None or self._previous.view.header.round_number != number:
             previous = self._previous = await self._fetch_record(number) if number else None
-            self._pending = None if previous else PendingAmounts()
+            self._ledger = None if previous else LedgerHistory()
             self._last_indexes, self._unread_round = {}, number
 
     async def _fetch_last_index(self, segment_index: int) -> int:
@@ -212,12 +217,17 @@ class RoundVerifier:
             decode_held_out_batch(self._genesis.model, body.opening.data, batch)
             self._last_indexes[segment_index] = batch_index
 
-    async def _check_model(self, record: RoundRecord) -> None:
+    async def _check_model(self, stored: StoredRecord) -> None:
         """Raise unless the accepted updates give the bytes of the published model and velocity."""
-        storage = self._connection.storage
+        storage, record = self._connection.storage, stored.view
         for name, blob in get_outputs(record.header).items():
             await fetch_recorded_blob(storage, blob, f"the published {name}")
-        await check_duplicates(storage, self._genesis.model, record.body)
+        if stored.frozen:
+            pairs, indexes = frozen_checks.list_equality_claims(stored.frozen.body)
+        else:
+            pairs = list(record.body.evidence.duplicates)
+            indexes = [index for index, item in enumerate(record.body.updates) if item.weight]
+        await check_duplicates(storage, self._genesis.model, record.body, pairs, indexes)
         if record.header.accepted_count:
             await recompute_outputs(storage, self._genesis.model, record)
 

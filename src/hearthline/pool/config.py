@@ -11,6 +11,7 @@ from urllib.parse import urlsplit
 import msgspec
 from msgspec import Meta
 
+from hearthline.compat.conversion import remove_dropped_settings
 from hearthline.compat.v1.parameters import has_removed_settings, remove_obsolete_settings
 from hearthline.pool.files import write_atomically
 from hearthline.pool.object_store import ObjectStoreConfig
@@ -259,6 +260,7 @@ def convert_config(table: dict[str, Any], source: str) -> PoolConfig:
     if table.get("format_version", 1 if has_removed_settings(parameters) else 2) == 1:
         remove_obsolete_settings(parameters)
         table["format_version"] = 2
+    remove_dropped_settings(parameters)
     return convert_table(table, PoolConfig, source)
 
 

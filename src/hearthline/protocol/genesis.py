@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable
 from functools import cached_property
-from typing import Annotated, Literal
+from typing import Annotated, Any, Literal
 
 import msgspec
 
@@ -11,6 +11,7 @@ from hearthline.protocol.crypto import Count, Digest, PublicKey, hash_tagged
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import Measurement, Reference
 from hearthline.protocol.training.procedure import ReplayTest
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 
 class BlobRef(msgspec.Struct, frozen=True):
@@ -96,7 +97,7 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
 
 
 class Genesis(msgspec.Struct, frozen=True, kw_only=True):
-    """The public, immutable identity of a pool. Version 1 has further fields, which are ignored."""
+    """The public, immutable identity of a pool."""
 
     format_version: Literal[1, 2, 3, 4, 5] = 5  # also the protocol version of round 1
     pool_key: PublicKey  # verifies receipts and headers
@@ -105,12 +106,15 @@ class Genesis(msgspec.Struct, frozen=True, kw_only=True):
     data: DataSegment
     evaluation_set: BlobRef  # one fixed public batch outside the training data; never affects pay
     stakes: dict[PublicKey, Count]  # validators that are drawn from round 1
-    configuration: Configuration | None = None  # None in version 1
+    configuration: Configuration | None = None  # None in earlier versions
 
 
 def decode_genesis(genesis_json: bytes) -> Genesis:
-    """Decode the content of genesis.json."""
-    return msgspec.json.decode(genesis_json, type=Genesis)
+    """Decode the content of genesis.json. Only `compat` reads an earlier `configuration`."""
+    fields = msgspec.json.decode(genesis_json, type=dict[str, Any])
+    if fields.get("format_version") != PROTOCOL_VERSION:
+        fields.pop("configuration", None)
+    return msgspec.convert(fields, Genesis)
 
 
 def compute_pool_id(genesis_json: bytes) -> Digest:

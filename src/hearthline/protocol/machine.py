@@ -68,7 +68,7 @@ class StateMachine:
         self.pool_id = compute_pool_id(genesis_json)
         if pool is None:
             if genesis.configuration is None:
-                raise ValueError("a version 1 genesis record needs a converted `pool` state")
+                raise ValueError("an earlier genesis record needs a converted `pool` state")
             pool = build_initial_state(genesis, self.pool_id, genesis.configuration)
         self.pool = pool
         self.spec = genesis.model

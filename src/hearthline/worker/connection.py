@@ -4,12 +4,15 @@ from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
 
+from msgspec import Raw
+
 from hearthline.client.accounts import fetch_optional
 from hearthline.client.authentication import wait_for_pool
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
+from hearthline.compat import views
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.messages import HeaderStatement
@@ -19,6 +22,7 @@ from hearthline.protocol.records import (
     compute_header_digest,
     is_header_signed,
 )
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 
 @dataclass(frozen=True)
@@ -39,17 +43,26 @@ class PoolConnection:
         request = self.home.wait_for_statement(round_number, key)
         if (statement := await fetch_optional(request)) is None:
             return None
-        check_statement(self.pool, round_number, statement)
+        header_json = None
+        if statement.header and statement.header.protocol_version < PROTOCOL_VERSION:
+            header_json = await self.coordinator.get_header_json(round_number)
+        check_statement(self.pool, round_number, statement, header_json)
         return statement
 
 
-def check_statement(pool: PoolInfo, round_number: int, statement: WorkerStatement) -> None:
-    """Raise unless `pool` has signed the header in `statement` as that of `round_number`."""
+def check_statement(
+    pool: PoolInfo, round_number: int, statement: WorkerStatement, header_json: bytes | None = None
+) -> None:
+    """Raise unless `pool` has signed the header in `statement` as that of `round_number`.
+
+    The signature of an earlier version holds only for the stored `header_json`.
+    """
     header, signature = statement.header, statement.signature
     if header and header.protocol_version == pool.genesis.format_version == 1:
         return  # version 1 signed no headers
-    if header and signature:
-        signed = HeaderStatement(round_number, compute_header_digest(header))
+    if header and signature and (not header_json or views.decode_header(header_json) == header):
+        digest = compute_header_digest(Raw(header_json) if header_json else header)
+        signed = HeaderStatement(round_number, digest)
         if is_header_signed(pool.pool_id, pool.genesis.pool_key, signed, signature):
             return
     raise HearthlineError(

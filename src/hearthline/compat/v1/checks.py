@@ -14,8 +14,9 @@ from hearthline.compat.v1.records import (
     UpdateResult,
 )
 from hearthline.compat.v1.rules import advance_reference, compute_credit, compute_rules
+from hearthline.compat.v4.genesis import compute_pool_id
+from hearthline.compat.v4.transfer_checks import compare_values
 from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
-from hearthline.protocol.genesis import compute_pool_id
 
 MAX_WEIGHT = 1023
 
@@ -44,12 +45,6 @@ def find_v1_problems(
     yield from _check_rewards(body)
     yield from _check_totals(record)
     yield from _check_step(record)
-
-
-def compare_values(name: str, recorded: object, expected: object) -> Iterator[str]:
-    """Yield a problem unless `recorded` equals `expected`."""
-    if recorded != expected:
-        yield f"{name} is {recorded}, expected {expected}"
 
 
 def _check_chain(

@@ -6,8 +6,7 @@ from typing import Any
 
 import msgspec
 
-from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring.measurements import ScoringConfig
+from hearthline.compat.v4.parameters import Parameters, ScoringConfig
 
 # Version 2 may lack these settings, or needs other values. All others keep their values.
 _RETUNED_DEFAULTS: dict[str, object] = {
@@ -48,7 +47,7 @@ def remove_obsolete_settings(table: MutableMapping[str, Any]) -> dict[str, Any]:
 
 
 def convert_parameters(table: dict[str, Any]) -> Parameters:
-    """Return the live form of the version 1 parameters `table`."""
+    """Return the version 2 form of the version 1 parameters `table`."""
     table = deepcopy(table)
     remove_obsolete_settings(table)
     return msgspec.convert(table, Parameters)
@@ -56,10 +55,10 @@ def convert_parameters(table: dict[str, Any]) -> Parameters:
 
 def _list_retuned_settings(table: Any) -> Iterator[tuple[Any, str, object, bool]]:
     """Yield (subtable, name, version 1 default, whether version 2 lacks it) per present setting."""
-    for subtable, defaults, live_type in (
+    for subtable, defaults, later_type in (
         (table, _RETUNED_DEFAULTS, Parameters),
         (table.get("scoring"), _SCORING_DEFAULTS, ScoringConfig),
     ):
         for name, default in defaults.items():
             if isinstance(subtable, dict) and name in subtable:
-                yield subtable, name, default, name not in live_type.__struct_fields__
+                yield subtable, name, default, name not in later_type.__struct_fields__

@@ -6,10 +6,10 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from hearthline.compat.v4.genesis import BlobRef, DataSegment
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Seed, Signable, Signed
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import BlobRef, DataSegment
 
 
 class Commit(Signable, frozen=True):

@@ -1,11 +1,6 @@
-"""Converts a version 1 checkpoint, and applies the version 1 log records that follow it.
+"""Converts a version 1 checkpoint, and applies the version 1 log records that follow it."""
 
-Replicas hold checkpoints at different positions. So the records are applied under the frozen
-rules, and whatever those would advance with time (heartbeats, the status version) is reset.
-"""
-
-from collections.abc import Iterable
-from typing import Any, NamedTuple
+from typing import Any
 
 import msgspec
 from msgspec.structs import asdict
@@ -13,29 +8,19 @@ from msgspec.structs import asdict
 from hearthline.compat.v1 import records
 from hearthline.compat.v1.parameters import convert_parameters
 from hearthline.compat.v1.views import convert_reference
-from hearthline.protocol.crypto import Digest, PublicKey
-from hearthline.protocol.entries import PayoutAddressEntry
-from hearthline.protocol.genesis import (
+from hearthline.compat.v4.genesis import (
     BlobRef,
     DataSegment,
     StorageNode,
     compute_pool_id,
     decode_genesis,
 )
-from hearthline.protocol.pool_state import PoolState, build_initial_state, decode_state
-from hearthline.protocol.records import Stake
-from hearthline.protocol.rounds.established import (
-    SLOT_ROUNDS_PER_SHARD,
-    EstablishedWorkers,
-    WorkerStanding,
-)
+from hearthline.compat.v4.ledger import convert_paid_workers
+from hearthline.compat.v4.records import Stake
+from hearthline.compat.v4.state import Entry, PoolState
+from hearthline.protocol.crypto import Digest, PublicKey
 
 _BATCHES_PER_ROUND = 2
-_VERSIONS_PER_ROUND = 2**20
-
-
-class _Format(msgspec.Struct):
-    format_version: int
 
 
 class _Checkpoint(msgspec.Struct):
@@ -57,22 +42,12 @@ class _Checkpoint(msgspec.Struct):
     paid_workers: list[str]
 
 
-class V1BatchResult(NamedTuple):
-    """The payout addresses of a log record, and whether version 1 opened a round with it."""
-
-    addresses: list[PayoutAddressEntry]
-    opens_round: bool
-
-
-def load_initial_state(genesis_json: bytes) -> PoolState:
-    """Return the state before the first log entry, for a genesis record of either version."""
+def build_initial_state(genesis_json: bytes) -> PoolState:
+    """Return the state before the first log entry, for a genesis record of version 1."""
     genesis, pool_id = decode_genesis(genesis_json), compute_pool_id(genesis_json)
-    if genesis.configuration is not None:
-        return build_initial_state(genesis, pool_id, genesis.configuration)
     v1_genesis = msgspec.json.decode(genesis_json, type=records.Genesis)
     return PoolState(
         protocol_version=1,
-        status_version=_VERSIONS_PER_ROUND,
         previous_digest=pool_id,
         model=genesis.initial_model,
         parameters=convert_parameters(v1_genesis.parameters),
@@ -82,71 +57,49 @@ def load_initial_state(genesis_json: bytes) -> PoolState:
     )
 
 
-def convert_paid_workers(keys: Iterable[PublicKey]) -> EstablishedWorkers:
-    """Return the standings of `keys`, which had credit in the last round that gave any."""
-    return EstablishedWorkers({key: WorkerStanding(SLOT_ROUNDS_PER_SHARD, True) for key in keys})
-
-
-def load_state(machine_state: bytes) -> PoolState:
-    """Decode a checkpoint's state of either version."""
-    if msgspec.msgpack.decode(machine_state, type=_Format).format_version != 1:
-        return decode_state(machine_state)
+def decode_state(machine_state: bytes) -> PoolState:
+    """Decode the state in a version 1 checkpoint."""
     fields = asdict(msgspec.msgpack.decode(machine_state, type=_Checkpoint))
-    next_round_number = fields["next_round_number"]
     established = convert_paid_workers(fields.pop("paid_workers"))
     fields["reference"] = convert_reference(fields["reference"])
     fields["parameters"] = convert_parameters(fields["parameters"])
-    used_batch_count = fields.pop("used_batch_count")
     state = PoolState(
         protocol_version=1,
-        status_version=next_round_number * _VERSIONS_PER_ROUND,
         established=established,
         **fields,
     )
-    state.skip_batches(used_batch_count)
-    state.storage_health.set_nodes(state.storage_nodes)
     _mark_skipped_rounds(state)
     return state
 
 
-def apply_v1_batch(state: PoolState, time_ms: int, entries: list[msgspec.Raw]) -> V1BatchResult:
-    """Apply the JSON `entries` of a version 1 log record, except those that belong to a round."""
-    state.time_ms = max(state.time_ms, time_ms)
-    addresses = []
-    for entry in map(msgspec.json.decode, entries):
-        if entry["type"] == "PayoutAddressEntry":
-            addresses.append(msgspec.convert(entry, PayoutAddressEntry))
-        elif not (entry.get("is_initial") and state.storage_nodes):
+def apply_v1_entries(state: PoolState, entries: list[Entry]) -> bool:
+    """Apply a log record's `entries`, except those of a round. Return whether a round opened."""
+    for entry in entries:
+        if not (entry.get("is_initial") and state.storage_nodes):
             _apply_entry(state, entry)
+    batch_count = sum(segment.held_out_batch_count for segment in state.data)
     last_round = max([state.final_round_number, *(last for _, last in state.lost_rounds)])
     opens_round = (
         state.next_round_number == last_round + 1
         and not state.is_paused
         and bool(state.storage_nodes)
-        and sum(state.count_unused_batches()) >= _BATCHES_PER_ROUND
-        and any(_is_active(state, stake) for stake in state.stakes.values())
+        and batch_count - state.used_batch_count >= _BATCHES_PER_ROUND
+        and any(state.is_active(stake) for stake in state.stakes.values())
     )
     if opens_round:  # only a restore continues from here, and it skips the round
         state.next_round_number += 1
-        state.skip_batches(_BATCHES_PER_ROUND)
-        state.status_version += _VERSIONS_PER_ROUND
-    return V1BatchResult(addresses, opens_round)
+        state.used_batch_count += _BATCHES_PER_ROUND
+    return opens_round
 
 
-def _apply_entry(state: PoolState, entry: dict[str, Any]) -> None:
+def _apply_entry(state: PoolState, entry: Entry) -> None:
     match entry["type"]:
         case "SetParameters":
             state.parameters = convert_parameters(entry["parameters"])
         case "SetPaused":
             state.is_paused = entry["is_paused"]
         case "SetStorageNodes":
-            nodes = msgspec.convert(entry["nodes"], tuple[StorageNode, ...])
-            if nodes != state.storage_nodes and 0 < len({node.name for node in nodes}) == len(
-                nodes
-            ):
-                state.storage_nodes = nodes
-                state.storage_version += 1
-                state.storage_health.set_nodes(nodes)
+            state.set_storage_nodes(entry)
         case "RegisterValidator":
             _register_validator(state, entry["key"], entry["amount"], entry["deposit_id"])
         case "RetireValidator":
@@ -161,8 +114,7 @@ def _apply_entry(state: PoolState, entry: dict[str, Any]) -> None:
         case "SkipRounds":
             skipped_count = max(0, entry["next_round_number"] - state.next_round_number)
             state.next_round_number += skipped_count
-            state.skip_batches(skipped_count * _BATCHES_PER_ROUND)
-            state.status_version += skipped_count * _VERSIONS_PER_ROUND
+            state.used_batch_count += skipped_count * _BATCHES_PER_ROUND
             _mark_skipped_rounds(state)
 
 
@@ -172,20 +124,16 @@ def _mark_skipped_rounds(state: PoolState) -> None:
         state.lost_rounds = ((state.final_round_number + 1, state.next_round_number - 1),)
 
 
-def _is_active(state: PoolState, stake: Stake) -> bool:
-    return stake.release_round is None and stake.amount >= state.parameters.minimum_stake
-
-
 def _register_validator(state: PoolState, key: PublicKey, amount: int, deposit_id: str) -> None:
     stake, first_round = state.stakes.get(key, Stake(0, 0)), state.next_round_number
     is_released = stake.release_round is not None and stake.release_round <= first_round
     if deposit_id in state.deposit_ids or stake.is_ejected or is_released:
         return
     state.deposit_ids.append(deposit_id)
-    if _is_active(state, stake):
+    if state.is_active(stake):
         first_round = stake.first_round
     elif any(
-        _is_active(state, other) and other.first_round < first_round
+        state.is_active(other) and other.first_round < first_round
         for other in state.stakes.values()
     ):
         first_round += state.parameters.stake_delay_rounds

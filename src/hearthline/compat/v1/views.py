@@ -1,7 +1,7 @@
-"""Decodes stored rounds of either version into the live types.
+"""Decodes stored rounds of versions 1 to 4 into the frozen types of version 4.
 
 A view of a version 1 round is for display: its digests and signatures hold only for the stored
-bytes, and its zero reasons and extension causes become the nearest live ones.
+bytes, and its zero reasons and extension causes become the nearest later ones.
 """
 
 from typing import Any
@@ -12,10 +12,17 @@ from msgspec.structs import asdict
 
 from hearthline.compat.v1 import records as v1
 from hearthline.compat.v1.parameters import convert_parameters
-from hearthline.protocol.committees.records import DisputeRecord, Evidence, ValidatorResult
-from hearthline.protocol.crypto import Signed
-from hearthline.protocol.messages import Commit, Reveal
-from hearthline.protocol.records import (
+from hearthline.compat.v4 import records as v4
+from hearthline.compat.v4.messages import Commit, DisputeRecord, Evidence, Reveal, ValidatorResult
+from hearthline.compat.v4.parameters import (
+    Measurement,
+    Reference,
+    RowCheck,
+    ScheduleState,
+    ScoringRules,
+    ZeroReason,
+)
+from hearthline.compat.v4.records import (
     Deadlines,
     Extension,
     ExtensionCause,
@@ -28,15 +35,8 @@ from hearthline.protocol.records import (
     RoundRecord,
     UpdateResult,
 )
-from hearthline.protocol.scoring.measurements import (
-    Measurement,
-    Reference,
-    RowCheck,
-    ScoringRules,
-    ZeroReason,
-)
-from hearthline.protocol.training.procedure import ScheduleState
-from hearthline.protocol.training.schedule import compute_procedure
+from hearthline.compat.v4.schedule import compute_procedure
+from hearthline.protocol.crypto import Signed
 
 Json = bytes | str | Raw
 
@@ -71,7 +71,7 @@ def get_protocol_version(data: Json) -> int:
 def decode_record(data: Json) -> RoundRecord:
     """Decode a stored record."""
     if get_protocol_version(data) != 1:
-        return msgspec.json.decode(data, type=RoundRecord)
+        return v4.decode_record(data)
     record = msgspec.json.decode(data, type=v1.RoundRecord)
     header, body = record.header, record.body
     diagnostics = RoundDiagnostics(
@@ -113,9 +113,9 @@ def convert_reference(reference: v1.Reference) -> Reference:
     return Reference(**_select_shared_fields(reference, Reference))
 
 
-def _select_shared_fields(value: msgspec.Struct, live_type: type[msgspec.Struct]) -> dict[str, Any]:
+def _select_shared_fields(value: msgspec.Struct, new_type: type[msgspec.Struct]) -> dict[str, Any]:
     fields = asdict(value)
-    return {name: fields[name] for name in live_type.__struct_fields__ if name in fields}
+    return {name: fields[name] for name in new_type.__struct_fields__ if name in fields}
 
 
 def _convert_header(header: v1.RoundHeader) -> RoundHeader:

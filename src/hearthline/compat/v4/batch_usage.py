@@ -1,0 +1,116 @@
+"""Which held-out batches are used."""
+
+from bisect import bisect_right
+from collections.abc import Mapping, Sequence
+from fractions import Fraction
+
+import msgspec
+from msgspec.structs import replace
+
+from hearthline.compat.v4.genesis import DataSegment
+from hearthline.compat.v4.records import BatchId
+from hearthline.protocol.crypto import Digest, Seed
+from hearthline.protocol.sampling import compute_shuffle
+
+
+def _get_weight(segment: DataSegment) -> int:
+    return max(1, segment.training_sequence_count)
+
+
+class LostBatches(msgspec.Struct, frozen=True):
+    """Lost rounds used up to `batch_count` batches, of unknown segments."""
+
+    batch_count: int
+    # By `held_out_root`: the batches left before those rounds, of the segments that they all had.
+    unused_counts: dict[Digest, int]
+
+    def compute_max_count(self, segment: DataSegment, segments: Sequence[DataSegment]) -> int:
+        """Return the most batches of `segment` that the rounds can have used beside `segments`."""
+        others = [
+            (_get_weight(other), self.unused_counts.get(other.held_out_root, 0))
+            for other in segments
+            if other.held_out_root != segment.held_out_root
+        ]
+
+        def compute_min_total(count: int) -> int:
+            return count + sum(
+                min(unused_count, (count - 1) * weight // _get_weight(segment))
+                for weight, unused_count in others
+            )
+
+        counts = range(1, segment.held_out_batch_count + 1)
+        return bisect_right(counts, self.batch_count, key=compute_min_total)
+
+
+class BatchUsage(msgspec.Struct):
+    """The number of used batches of each segment. A segment's batches are used in order."""
+
+    used_counts: dict[Digest, int] = {}  # by `held_out_root`, also of unlogged segments
+    lost_batches: list[LostBatches] = []  # of rounds that may have had unknown segments
+    last_due_time: tuple[int, int] = (0, 0)  # (numerator, segment index) of the last batch
+
+    def get_used_count(self, segment: DataSegment) -> int:
+        """Return the index of the next batch of `segment`."""
+        return self.used_counts.get(segment.held_out_root, 0)
+
+    def count_unused_batches(self, segment: DataSegment) -> int:
+        """Return how many batches of `segment` further rounds can use."""
+        unused_count = segment.held_out_batch_count - self.get_used_count(segment)
+        return 0 if segment.is_withdrawn else max(0, unused_count)
+
+    def raise_used_counts(self, used_counts: Mapping[Digest, int]) -> None:
+        """Mark at least `used_counts` batches as used."""
+        for root, count in used_counts.items():
+            self.used_counts[root] = max(count, self.used_counts.get(root, 0))
+
+    def add_segment(self, segment: DataSegment, segments: Sequence[DataSegment]) -> None:
+        """Skip the batches of `segment` that `lost_batches` can have included beside `segments`."""
+        root, used_count = segment.held_out_root, 0
+        for index, lost in enumerate(self.lost_batches):
+            # Lost additions are repeated in order, so rounds with a later one also had `segment`.
+            unused_count = segment.held_out_batch_count - max(
+                used_count, self.get_used_count(segment)
+            )
+            counts = {root: max(0, unused_count)} | lost.unused_counts
+            self.lost_batches[index] = replace(lost, unused_counts=counts)
+            used_count += lost.compute_max_count(segment, segments)
+        self.raise_used_counts({root: used_count})
+
+    def skip_mixed_batches(self, segments: Sequence[DataSegment], batch_count: int) -> None:
+        """Mark the first batches of each later segment that `batch_count` batches can include."""
+        counts = {item.held_out_root: self.count_unused_batches(item) for item in segments[:1]}
+        lost = LostBatches(batch_count, counts)  # only the first segment was certainly there
+        self.raise_used_counts(
+            {item.held_out_root: lost.compute_max_count(item, segments) for item in segments[1:]}
+        )
+
+    def take_batches(
+        self, segments: Sequence[DataSegment], count: int, seed: Seed
+    ) -> tuple[BatchId, ...]:
+        """Mark up to `count` further batches as used, and return them.
+
+        `seed` shuffles their segments; otherwise, one segment could supply every step batch.
+        """
+        batches = [batch for _ in range(count) if (batch := self._take_batch(segments))]
+        order = compute_shuffle(seed, len(batches), "batch-order")
+        segment_indexes = [batches[index][0] for index in order]
+        by_segment = {
+            index: iter([batch for batch in batches if batch[0] == index])
+            for index in set(segment_indexes)
+        }
+        return tuple(next(by_segment[index]) for index in segment_indexes)
+
+    def _take_batch(self, segments: Sequence[DataSegment]) -> BatchId | None:
+        last_numerator, last_index = self.last_due_time
+        last_time, due_times = Fraction(last_numerator, _get_weight(segments[last_index])), []
+        for index, segment in enumerate(segments):
+            if self.count_unused_batches(segment):
+                numerator, remainder = divmod(last_time * _get_weight(segment), 1)
+                numerator += bool(remainder) or index <= last_index
+                due_times.append((Fraction(numerator, _get_weight(segment)), index, numerator))
+        if not due_times:
+            return None
+        _, index, numerator = min(due_times)
+        self.last_due_time, batch_index = (numerator, index), self.get_used_count(segments[index])
+        self.used_counts[segments[index].held_out_root] = batch_index + 1
+        return index, batch_index

@@ -1,0 +1,58 @@
+"""Decodes stored rounds of any version into the live types.
+
+A view of an earlier version is for display: its digests and signatures hold only for the stored
+bytes.
+"""
+
+from collections.abc import Callable
+from typing import Any, TypeVar
+
+import msgspec
+
+from hearthline.compat.conversion import convert_value
+from hearthline.compat.v1 import views as version_1
+from hearthline.compat.v1.views import Json, get_protocol_version
+from hearthline.protocol.committees.records import ValidatorResult
+from hearthline.protocol.records import RoundHeader, RoundOpening, RoundRecord, UpdateResult
+from hearthline.protocol.version import PROTOCOL_VERSION
+
+T = TypeVar("T")
+
+
+def decode_record(data: Json) -> RoundRecord:
+    """Decode a stored record."""
+    return _decode_view(data, RoundRecord, version_1.decode_record)
+
+
+def decode_header(data: Json) -> RoundHeader:
+    """Decode a stored header."""
+    return _decode_view(data, RoundHeader, version_1.decode_header)
+
+
+def decode_opening(data: Json) -> RoundOpening:
+    """Decode a stored opening."""
+    return _decode_view(data, RoundOpening, version_1.decode_opening)
+
+
+def decode_update_result(data: Json) -> UpdateResult:
+    """Decode one stored element of `RoundBody.updates`."""
+    return _decode_result(data, UpdateResult, version_1.decode_update_result)
+
+
+def decode_validator_result(data: Json) -> ValidatorResult:
+    """Decode one stored element of `RoundBody.validators`."""
+    return _decode_result(data, ValidatorResult, version_1.decode_validator_result)
+
+
+def _decode_result(data: Json, live_type: type[T], decode_frozen: Callable[[Json], Any]) -> T:
+    """A result has no version. An earlier one that fits `live_type` must have the same meaning."""
+    try:
+        return msgspec.json.decode(data, type=live_type)
+    except msgspec.ValidationError:
+        return convert_value(decode_frozen(data), live_type)
+
+
+def _decode_view(data: Json, live_type: type[T], decode_frozen: Callable[[Json], Any]) -> T:
+    if get_protocol_version(data) >= PROTOCOL_VERSION:
+        return msgspec.json.decode(data, type=live_type)
+    return convert_value(decode_frozen(data), live_type)
