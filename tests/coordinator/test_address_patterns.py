@@ -1,12 +1,15 @@
-"""No payout address can occupy a coordinator."""
+"""No payout address can occupy a coordinator, or be paid against the current pattern."""
 
 import asyncio
 
 import msgspec
 
+from hearthline.client.accounts import change_payout_address
 from hearthline.client.sessions import read_response
-from hearthline.protocol.crypto import sign_message
+from hearthline.protocol.crypto import get_public_key, sign_message
 from hearthline.protocol.messages import PayoutAddress
+from tests.coordinator.test_settlements import settle_rewards
+from tests.support.operations import invoke_command
 from tests.support.refusals import get_refusal_code
 from tests.support.synthetic_pool import derive_key
 
@@ -39,3 +42,42 @@ async def test_one_key_cannot_use_up_the_address_changes_of_others(cluster):
 
     assert await get_refusal_code(submit_addresses()) == "overloaded"
     await submit_address(cluster, other_key, "address")
+
+
+async def test_address_that_a_later_pattern_refuses_is_carried_forward(replicated_cluster):
+    cluster, path = replicated_cluster, replicated_cluster.pool.path
+    outdated, current = cluster.validator_keys[:2]
+    await cluster.run_round()
+    await change_payout_address(cluster.client, outdated, "testnet1q")
+    await change_payout_address(cluster.client, current, "mainnet1q")
+    await cluster.change_parameters(payout_address_pattern="mainnet1[a-z]+")
+    account = await cluster.client.get_account(get_public_key(outdated))
+    result = await asyncio.to_thread(invoke_command, "settle", path, "--paid-through-round=0")
+    assert f"{account.vested:,} of that: they do not match" in " ".join(result.stdout.split())
+    for name in cluster.urls:
+        settlement = await cluster.create_client(name).get_recorded_settlement(1)
+        assert [payment.address for payment in settlement.payments] == ["mainnet1q"]
+    assert (await settle_rewards(cluster)).settlement is None
+    arguments = ("rewards", cluster.urls["coordinator-0"], "--key", account.key)
+    result = await asyncio.to_thread(invoke_command, *arguments)
+    assert "does not match the pool's current" in " ".join(result.stdout.split())
+
+    account = await change_payout_address(cluster.client, outdated, "mainnet1z")
+    assert not account.is_address_refused
+    settlement = (await settle_rewards(cluster)).settlement
+    assert settlement.rows == [(account.key, "mainnet1z", account.vested)]
+
+
+async def test_stored_address_on_which_the_pattern_backtracks_waits_for_another_pattern(cluster):
+    slow_key, other_key = cluster.validator_keys[:2]
+    await cluster.run_round()
+    await change_payout_address(cluster.client, slow_key, "a" * 200 + "!")
+    await change_payout_address(cluster.client, other_key, "aa")
+    await cluster.change_parameters(payout_address_pattern="(a|aa)+")
+    settlement = (await settle_rewards(cluster, paid_through_round=0)).settlement
+    assert [payment.key for payment in settlement.payments] == [get_public_key(other_key)]
+    await cluster.change_parameters(payout_address_pattern=".*")
+    cluster.processes.restart_node("coordinator-0")  # a replay does not apply the new pattern
+    assert await cluster.client.get_recorded_settlement(1) == settlement
+    settlement = (await settle_rewards(cluster)).settlement
+    assert [payment.key for payment in settlement.payments] == [get_public_key(slow_key)]

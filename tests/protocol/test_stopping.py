@@ -48,3 +48,12 @@ def test_total_budget_is_never_exceeded(total_budget):
     spent_amount = sum(header.worker_reward + header.validator_reward for header in headers)
     assert max(0, total_budget - 1000) < spent_amount == status.spent_amount <= total_budget
     assert "total_budget" in status.stop_reason and not status.pending_amount
+
+
+def test_stop_reason_states_the_spent_amount_of_the_status_apart_from_reserved_refunds():
+    machine = create_pool(7, total_budget=10_000, round_reward=1000).machine
+    machine.pool.progress.spent_amount, machine.pool.progress.reserved_amount = 7000, 3000
+    assert machine.get_status().spent_amount == 7000
+    assert machine.pool.get_stop_reason().startswith(
+        "7,000 of total_budget (10,000) is spent, 3,000 is reserved for refunds, and the rest"
+    )

@@ -52,6 +52,8 @@ def describe_stake(stake: "Stake", minimum_stake: int = 0) -> str:
 
 
 def _print_account(account: "Account", minimum_stake: int = 0) -> None:
+    from hearthline.client.accounts import REFUSED_ADDRESS_WARNING
+
     print_fields(
         {
             "Key": account.key,
@@ -60,6 +62,7 @@ def _print_account(account: "Account", minimum_stake: int = 0) -> None:
             "Vested": f"{account.vested:,}, of which settlements have paid {account.paid:,}",
             "Forfeited": f"{account.forfeited:,}",
             "Payout address": account.payout_address.address if account.payout_address else "none",
+            "Not paid": REFUSED_ADDRESS_WARNING if account.is_address_refused else None,
             "Stake": account.stake and describe_stake(account.stake, minimum_stake),
         }
     )

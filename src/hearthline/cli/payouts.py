@@ -69,7 +69,7 @@ def settle_rewards(
 ) -> None:
     """Record and export what has vested since the last settlement.
 
-    No reward is in two settlements. That of a key without a payout address is carried forward.
+    No reward is in two settlements. That of a key without a valid address is carried forward.
     """
     from hearthline.operations.range_exports import check_paid_through_round
     from hearthline.operations.settlement import settle_vested_rewards
@@ -101,10 +101,11 @@ def _print_settle_result(as_json: bool, result: "SettleResult") -> None:
         )
     if as_json:
         summary = settlement and settlement.summary
-        print_json({"settlement": summary, "path": path and str(path), "is_new": is_new})
+        fields = {"settlement": summary, "path": path and str(path), "is_new": is_new}
+        print_json(fields | {"refused_amount": history.refused_amount})
         return
     if settlement is None:
-        typer.echo("Nothing to pay: no key with a payout address has unpaid vested rewards.")
+        typer.echo("Nothing to pay: no key with a valid payout address has unpaid vested rewards.")
     else:
         typer.echo(f"Settlement {settlement.number}: {_describe_payments(settlement)}")
         earlier = "An earlier command recorded it. Unless you have paid it, pay"
@@ -125,7 +126,12 @@ def _print_unpaid_amounts(history: "SettlementHistory") -> None:
     print_fields(
         {
             "Payable": f"{history.payable_amount:,} vested by round {history.last_round}",
-            "Carried forward": f"{history.carried_amount:,} vested, without a payout address",
+            "Carried forward": f"{history.carried_amount:,} vested, without a valid payout address",
+            "Refused addresses": (
+                f"{history.refused_amount:,} of that: they do not match payout_address_pattern"
+                if history.refused_amount
+                else None
+            ),
             "Pending": f"{history.pending_amount:,} awaiting audits",
             "Forfeited": f"{history.forfeited_amount:,} after failed audits",
         }

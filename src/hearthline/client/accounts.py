@@ -20,6 +20,10 @@ from hearthline.protocol.records import Phase, PoolInfo
 
 ResultT = TypeVar("ResultT")
 
+REFUSED_ADDRESS_WARNING = (
+    "this key's payout address does not match the pool's current payout_address_pattern; its pay "
+    "is carried forward until you set another with `hearthline payout-address`"
+)
 _CONCURRENT_REQUEST_COUNT = 16
 
 _logger = logging.getLogger(__name__)
@@ -70,6 +74,8 @@ def warn_about_missing_address(account: Account) -> None:
     """Log a warning if `account` has a balance that no settlement can pay."""
     if account.balance and account.payout_address is None:
         _logger.warning("this key has no payout address; set one with `hearthline payout-address`")
+    elif account.is_address_refused:
+        _logger.warning(REFUSED_ADDRESS_WARNING)
 
 
 async def _fetch_pool_of_key(client: CoordinatorClient, directory: Path | None) -> PoolInfo:

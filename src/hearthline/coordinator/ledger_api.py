@@ -6,6 +6,7 @@ from sqlite3 import Connection
 from typing import Annotated
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.client.wire import MAX_PAGE_SIZE
 from hearthline.compat.v1.views import get_protocol_version
@@ -71,7 +72,12 @@ class _SettlementQuery(msgspec.Struct):
 @ENDPOINTS.add_endpoint("GET", "/v1/accounts/{key}", Account, is_version_1=True)
 async def get_account(coordinator: Coordinator, parameters: _AccountQuery) -> Account:
     """Get a key's amounts, stake, payout address and latest ledger entries."""
-    return await coordinator.submissions.read_account(parameters.key)
+    account = await coordinator.submissions.read_account(parameters.key)
+    if account.payout_address is None:
+        return account
+    pattern = coordinator.replica.machine.pool.parameters.payout_address_pattern
+    checker, address = coordinator.submissions.address_checker, account.payout_address.address
+    return replace(account, is_address_refused=await checker.is_address_refused(address, pattern))
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/accounts/{key}/entries", list[LedgerEntry])
@@ -118,8 +124,16 @@ async def get_settlement_history(coordinator: Coordinator) -> SettlementHistory:
     """List the recorded settlements, and get the totals that are not yet paid."""
     await coordinator.reader.wait_for_barrier()
     replica = coordinator.replica
-    return await replica.database.run_query(
+    history, rows = await replica.database.run_query(
         ledger_tables.read_settlement_history, not replica.may_lack_settlements, is_bulk=True
+    )
+    addresses = await coordinator.submissions.find_refused_addresses(rows)
+    refused_amount = sum(amount for _, address, amount in rows if address in addresses)
+    return replace(
+        history,
+        payable_amount=history.payable_amount - refused_amount,
+        carried_amount=history.carried_amount + refused_amount,
+        refused_amount=refused_amount,
     )
 
 

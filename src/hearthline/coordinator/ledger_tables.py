@@ -13,7 +13,7 @@ from hearthline.coordinator.round_tables import (
     read_last_round_number,
     read_transfers,
 )
-from hearthline.protocol.crypto import Digest, PublicKey, Signature
+from hearthline.protocol.crypto import Digest, PublicKey, Signature, hash_tagged
 from hearthline.protocol.entries import RecordSettlement
 from hearthline.protocol.ledger.accounts import Account, Balance, LedgerEntry
 from hearthline.protocol.ledger.settlements import (
@@ -29,6 +29,7 @@ from hearthline.protocol.messages import PayoutAddress
 from hearthline.protocol.records import Stake
 
 ACCOUNT_ENTRY_COUNT = 50
+_ADDRESS_DIGEST_SIZE = 8  # a proposal holds 69,000; a collision would only delay a payment
 
 # Validator pay vests at once, and so did all pay before there were transfers.
 _INSERT_ENTRIES = """
@@ -106,6 +107,11 @@ def insert_entries(connection: Connection, final_round: ArchivedRound) -> None:
     connection.execute(_UPDATE_ACCOUNTS, values)
 
 
+def hash_address(address: str) -> bytes:
+    """Return the short digest that stands for `address` in a `RecordSettlement`."""
+    return bytes.fromhex(hash_tagged("refused-address", address))[:_ADDRESS_DIGEST_SIZE]
+
+
 def close_settlement(
     connection: Connection,
     entry: RecordSettlement,
@@ -121,8 +127,11 @@ def close_settlement(
     if is_paid := entry.is_paid and not summaries:
         rows, payable_rows = _read_exported_amounts(connection, entry.last_round, restored_refunds)
     else:
-        rows = _read_unpaid_amounts(connection, entry.last_round)
-        payable_rows = [row for row in rows if row[1] is not None]
+        rows, refused = (
+            read_unpaid_amounts(connection, entry.last_round),
+            {*entry.refused_addresses},
+        )
+        payable_rows = [row for row in rows if row[1] and hash_address(row[1]) not in refused]
     settlement = build_settlement(pool_id, first_round, entry.last_round, payable_rows)
     carried_amount = sum(amount for _, _, amount in rows) - settlement.total_amount
     fields = msgspec.structs.asdict(settlement)
@@ -211,7 +220,10 @@ def read_summaries(connection: Connection) -> list[SettlementSummary]:
     return [msgspec.json.decode(summary, type=SettlementSummary) for (summary,) in rows]
 
 
-def _read_unpaid_amounts(connection: Connection, last_round: int) -> list[PaymentRow]:
+def read_unpaid_amounts(
+    connection: Connection, last_round: int = _END_OF_ROUNDS
+) -> list[PaymentRow]:
+    """Return what had vested by `last_round` and is unpaid, with the current addresses."""
     values = {"last_round": last_round, "address_round": _END_OF_ROUNDS}
     return connection.execute(_SELECT_UNPAID, values).fetchall()
 
@@ -221,13 +233,15 @@ def count_settlements(connection: Connection) -> int:
     return int(connection.execute("SELECT count(*) FROM settlements").fetchone()[0])
 
 
-def read_settlement_history(connection: Connection, is_complete: bool) -> SettlementHistory:
-    """Return the stored settlements' summaries, and what is left to pay."""
-    rows = _read_unpaid_amounts(connection, _END_OF_ROUNDS)
+def read_settlement_history(
+    connection: Connection, is_complete: bool
+) -> tuple[SettlementHistory, list[PaymentRow]]:
+    """Return the history as if every address were valid, and the rows that are left to pay."""
+    rows = read_unpaid_amounts(connection)
     pending_amount, forfeited_amount = connection.execute(
         "SELECT sum(awarded - forfeited - vested), sum(forfeited) FROM accounts"
     ).fetchone()
-    return SettlementHistory(
+    history = SettlementHistory(
         settlements=read_summaries(connection),
         is_complete=is_complete,
         last_round=read_last_round_number(connection),
@@ -236,6 +250,7 @@ def read_settlement_history(connection: Connection, is_complete: bool) -> Settle
         pending_amount=pending_amount or 0,
         forfeited_amount=forfeited_amount or 0,
     )
+    return history, rows
 
 
 def read_range_payments(

@@ -6,11 +6,16 @@ from collections.abc import Hashable, Sequence
 from typing import Any
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from hearthline.client.coordinator import Outcome as SignedOutcome
 from hearthline.compat.views import decode_update_result
 from hearthline.coordinator import ledger_tables
-from hearthline.coordinator.addresses import check_address_format, check_address_limits
+from hearthline.coordinator.addresses import (
+    StoredAddressChecker,
+    check_address_format,
+    check_address_limits,
+)
 from hearthline.coordinator.concurrency import RateLimiter
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import AppliedProposal, Replica
@@ -24,6 +29,7 @@ from hearthline.protocol.entries import (
     LeaveEntry,
     OperatorEntry,
     PayoutAddressEntry,
+    RecordSettlement,
     ReservationEntry,
     RevealEntry,
     StorageEntry,
@@ -31,6 +37,7 @@ from hearthline.protocol.entries import (
 )
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, Refusal, RefusedError
 from hearthline.protocol.ledger.accounts import Account
+from hearthline.protocol.ledger.settlements import PaymentRow
 from hearthline.protocol.machine import Outcome
 from hearthline.protocol.messages import (
     Commit,
@@ -64,6 +71,7 @@ class SubmissionHandler:
         self._writer = writer
         self._in_flight: dict[Hashable, asyncio.Future[AppliedProposal]] = {}
         self._proposal_slots = asyncio.Semaphore(MAX_PROPOSED_MESSAGES)
+        self.address_checker = StoredAddressChecker()
         self._worker_queue = AdmissionQueue(WORKER_MESSAGES_PER_ITERATION)
         # Keys are free, so keys without a history get a separate, lower rate.
         self._known_key_limiter = RateLimiter("payout addresses", 50, 1000)
@@ -132,6 +140,19 @@ class SubmissionHandler:
         stake = self._replica.machine.pool.stakes.get(key)
         return await self._replica.database.run_query(ledger_tables.read_account, key, stake)
 
+    async def find_refused_addresses(self, rows: Sequence[PaymentRow]) -> set[str]:
+        """Return the addresses in `rows` that the current `payout_address_pattern` refuses."""
+        pattern = self._replica.machine.pool.parameters.payout_address_pattern
+        addresses = (address for _, address, _ in rows if address is not None)
+        return await self.address_checker.find_refused_addresses(addresses, pattern)
+
+    async def _add_refused_addresses(self, entry: RecordSettlement) -> RecordSettlement:
+        await self._reader.wait_for_barrier()
+        database = self._replica.database
+        rows = await database.run_query(ledger_tables.read_unpaid_amounts, is_bulk=True)
+        digests = map(ledger_tables.hash_address, await self.find_refused_addresses(rows))
+        return replace(entry, refused_addresses=tuple(sorted(digests)))
+
     async def check_upload(
         self,
         message: Signed[Commit] | Signed[Reveal] | Signed[SumClaim],
@@ -151,6 +172,12 @@ class SubmissionHandler:
             case [RevealEntry() | SumEntry() as upload] if idempotency_key is None:
                 outcomes, time_ms = [await self._submit_entry(upload)], None
             case _:
+                entries = [
+                    await self._add_refused_addresses(entry)
+                    if isinstance(entry, RecordSettlement) and not entry.is_paid
+                    else entry
+                    for entry in entries
+                ]
                 applied = self._writer.propose_entries(list(entries), idempotency_key)
                 outcomes, time_ms = await applied
         if len(outcomes) != len(entries):

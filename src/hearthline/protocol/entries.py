@@ -150,6 +150,8 @@ class RecordSettlement(LogEntry, frozen=True):
     number: Count
     last_round: Count
     is_paid: bool = False  # the operator has already paid the export of rounds 1 to `last_round`
+    # `hash_address` of each address that the pattern refuses. The proposing coordinator sets it.
+    refused_addresses: tuple[bytes, ...] = ()
 
 
 class UpgradeProtocol(LogEntry, frozen=True):

@@ -17,6 +17,8 @@ const RECENT_ROUND_COUNT = 10; // as in `hearthline rewards`, these have a row e
 const SENT_PREFIX_LENGTH = 3;
 const UNKNOWN_KEY = "No final round has this key. A new worker appears here once its first round is "
   + "final. Otherwise, compare the key with the one that `hearthline rewards` prints.";
+const REFUSED_ADDRESS = "The payout address does not match the pool's current format. Pay is carried "
+  + "forward until the owner sets another with `hearthline payout-address`.";
 const VESTING_ORDER = "An audit settles several rounds' rewards together; the oldest count as vested first.";
 
 // A private key can look like a public one. Only a key that the pool lists may leave the page.
@@ -49,7 +51,8 @@ export async function createAccountView(status, key, before) {
   }));
   const table = createTable(["Round", "Reward", "Refund", "Status", "Held-out gain", "Why"], rows);
   return [
-    createSection(account.stake ? "Validator" : "Worker", createElement("p", { class: "key" }, key), summary),
+    createSection(account.stake ? "Validator" : "Worker", createElement("p", { class: "key" }, key), summary,
+      account.is_address_refused ? createElement("p", { class: "warning" }, REFUSED_ADDRESS) : ""),
     createSection(
       "History",
       entries.some((entry) => entry.worker_reward) ? createNote(VESTING_ORDER) : "",

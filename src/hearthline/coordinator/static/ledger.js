@@ -34,8 +34,11 @@ export async function createSettlementsView(before) {
   return [createSection(
     "Settlements",
     history.is_complete ? "" : createNote("A restore may have lost the latest settlements."),
+    history.refused_amount
+      ? createNote(`${formatValue(history.refused_amount)} is owed to addresses that do not match the pool's current format.`)
+      : "",
     createElement("dl", {}, ...createDefinitions({
-      "Owed, with an address": history.payable_amount,
+      "Owed, with a valid address": history.payable_amount,
       "Owed, without one": history.carried_amount,
       "Pending audits": history.pending_amount,
       Forfeited: history.forfeited_amount,

@@ -34,6 +34,7 @@ class Account(msgspec.Struct, frozen=True, kw_only=True):
     address_sequence_number: int | None  # the next `PayoutAddress` needs a higher one
     stake: Stake | None
     entries: list[LedgerEntry]  # the latest ones, newest first
+    is_address_refused: bool = False  # by the current `payout_address_pattern`, so it is not paid
 
 
 class Balance(msgspec.Struct, frozen=True, gc=False):

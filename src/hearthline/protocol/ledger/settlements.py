@@ -55,7 +55,7 @@ class RecordedSettlement(Settlement, frozen=True, kw_only=True):
 
     format_version: Literal[1, 2] = 2
     number: int
-    carried_amount: int  # of keys without an address; a later settlement pays it
+    carried_amount: int  # of keys without a valid address; a later settlement pays it
     is_paid: bool  # it only records what the operator had paid from exports of ranges
     signature: Signature  # of `summary`, by the pool key
 
@@ -91,10 +91,11 @@ class SettlementHistory(msgspec.Struct, frozen=True):
     settlements: list[SettlementSummary]
     is_complete: bool  # False from a restore, which may have lost some, until the next settlement
     last_round: int
-    payable_amount: int  # vested and unpaid, of keys with an address
+    payable_amount: int  # vested and unpaid, of keys with a valid address
     carried_amount: int  # vested and unpaid, of keys without one
     pending_amount: int
     forfeited_amount: int
+    refused_amount: int = 0  # the part of `carried_amount` whose addresses the pattern refuses
 
 
 def build_settlement(

@@ -73,9 +73,10 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
         expected_payout = max(1, min(self.last_payout, parameters.round_reward))
         committed_amount = self.spent_amount + self.reserved_amount
         if budget and budget - committed_amount < expected_payout:
+            reserve = self.reserved_amount and f"{self.reserved_amount:,} is reserved for refunds, "
             return (
-                f"{committed_amount} of total_budget ({budget}) is spent, and the rest does not "
-                "pay for another round; raise total_budget to continue"
+                f"{self.spent_amount:,} of total_budget ({budget:,}) is spent, {reserve or ''}and "
+                "the rest does not pay for another round; raise total_budget to continue"
             )
         if 0 < parameters.max_rounds <= self.trained_round_count:
             return f"max_rounds ({parameters.max_rounds}) is reached; raise it to continue"
