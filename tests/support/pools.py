@@ -2,6 +2,8 @@
 
 from pathlib import Path
 
+from msgspec.structs import replace
+
 from hearthline.pool.config import build_local_config
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.parameters import Parameters
@@ -19,12 +21,14 @@ def create_tiny_pool(
     """Create a pool of the tiny preset on free loopback ports. `options` go to `create_pool`.
 
     Unless `parameters` sets them, the quorum is a majority of `validator_count`, and the gradient
-    has as many batches as let the held-out data last 50 rounds.
+    has as many batches as let the held-out data last 50 rounds. Round 1 does not wait for
+    validators, since many tests start none.
     """
     from hearthline.operations.init import create_pool  # imports torch
 
     parameters = parameters or build_test_parameters()
     config = build_local_config(coordinator_count, storage_count, parameters)
+    config = replace(config, validator_start_timeout_s=options.pop("validator_start_timeout_s", 0))
     model_options = options.pop("model_options", {})
     if isinstance(model_options, dict):  # a tuned shard would depend on the machine's load
         model_options = {"shard_sequence_count": 64} | model_options

@@ -12,6 +12,7 @@ from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.heartbeats import ValidatorStates
 from hearthline.coordinator.monitoring import describe_failure
 from hearthline.coordinator.storage_probes import is_blob_lost
+from hearthline.coordinator.timing import VALIDATOR_LAUNCH_TIMEOUT_S
 from hearthline.coordinator.validator_api import fetch_validator_states
 from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.committees.leaves import Leaf
@@ -95,6 +96,8 @@ def _describe_disconnected_validators(
     machine: StateMachine, status: Status, states: ValidatorStates
 ) -> Iterator[str]:
     """A ready validator opens its streams with its first round, and sends heartbeats until then."""
+    if machine.pool.awaits_validators and machine.time_ms < 1000 * VALIDATOR_LAUNCH_TIMEOUT_S:
+        return
     opening = machine.get_opening()
     validators = opening.validators if opening else machine.pool.get_active_validators()
     running_keys = states.connected | states.starting | states.ready
@@ -134,7 +137,7 @@ def list_errors(
     if (
         status.phase is Phase.FINAL
         and status.waiting_for
-        and not (status.is_paused or status.stop_reason)
+        and not (status.is_paused or status.stop_reason or machine.pool.awaits_validators)
     ):
         yield f"No round can open. The pool is waiting for {status.waiting_for}."
 

@@ -37,7 +37,7 @@ from hearthline.coordinator.endpoints import Endpoint
 from hearthline.coordinator.monitoring import CoordinatorCollector, get_health
 from hearthline.coordinator.openapi import build_openapi
 from hearthline.coordinator.peers import Peers
-from hearthline.coordinator.presence import log_offline_validators
+from hearthline.coordinator.presence import end_validator_wait, log_offline_validators
 from hearthline.coordinator.replica import OutdatedRoundError, Replica
 from hearthline.coordinator.replication.factory import open_log
 from hearthline.coordinator.replication.log import Log
@@ -47,7 +47,7 @@ from hearthline.coordinator.streams import StreamServer
 from hearthline.coordinator.task_timings import log_task_timings
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
-from hearthline.protocol.entries import SetParameters, SetStorageNodes
+from hearthline.protocol.entries import AwaitValidators, SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.service import METRICS_REGISTRY, Priority, create_application, serve_application
 from hearthline.timing import MIN_RETRY_DELAY_S
@@ -160,15 +160,20 @@ async def run_background_tasks(
         tasks.create_task(probe_silent_nodes(coordinator))
         tasks.create_task(log_offline_validators(coordinator))
         tasks.create_task(_register_storage_nodes(coordinator))
+        tasks.create_task(end_validator_wait(coordinator))
 
 
 async def _register_storage_nodes(coordinator: Coordinator) -> None:
     """Log the configured parameters and storage nodes if the pool has no storage nodes yet."""
     parameters = SetParameters(coordinator.pool.config.parameters, is_initial=True)
-    nodes = coordinator.pool.config.storage_nodes
+    nodes, timeout_s = (
+        coordinator.pool.config.storage_nodes,
+        coordinator.pool.config.validator_start_timeout_s,
+    )
+    wait = AwaitValidators(bool(timeout_s and coordinator.pool.genesis.stakes))
     while not coordinator.replica.machine.pool.storage_nodes:
         await asyncio.sleep(MIN_RETRY_DELAY_S)
         with suppress(RefusedError):
             await coordinator.writer.propose_entries(
-                [parameters, SetStorageNodes(nodes, is_initial=True)]
+                [parameters, wait, SetStorageNodes(nodes, is_initial=True)]
             )

@@ -1,13 +1,15 @@
-"""Distinguishes a small pool's stopped validator from a slow one, which gets a grace period."""
+"""Logs which validators a round waits for: starting and slow ones, but no stopped ones."""
 
 import asyncio
+import time
 from collections.abc import Container
 from contextlib import suppress
 
 from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.timing import VALIDATOR_LAUNCH_TIMEOUT_S
 from hearthline.coordinator.validator_api import fetch_validator_states
 from hearthline.protocol.committees.registry import TaskRegistry
-from hearthline.protocol.entries import ValidatorsOffline
+from hearthline.protocol.entries import AwaitValidators, ValidatorsOffline
 from hearthline.protocol.errors import HearthlineError
 from hearthline.timing import CHECK_INTERVAL_S
 
@@ -39,3 +41,25 @@ async def log_offline_validators(coordinator: Coordinator) -> None:
             entry = ValidatorsOffline(registry.opening.round_number, tuple(offline))
             with suppress(HearthlineError):
                 await coordinator.writer.propose_entries([entry])
+
+
+async def end_validator_wait(coordinator: Coordinator) -> None:
+    """Let round 1 open once no validator is starting, or after `validator_start_timeout_s`.
+
+    A validator that has sent nothing for VALIDATOR_LAUNCH_TIMEOUT_S counts as stopped.
+    """
+    replica, timeout_s = coordinator.replica, coordinator.pool.config.validator_start_timeout_s
+    silence_end_s = time.monotonic() + VALIDATOR_LAUNCH_TIMEOUT_S
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        pool = replica.machine.pool
+        if not pool.awaits_validators or coordinator.reader.describe_failure():
+            silence_end_s = time.monotonic() + VALIDATOR_LAUNCH_TIMEOUT_S
+            continue
+        states = await fetch_validator_states(coordinator)
+        keys = set(pool.get_active_validators()) - states.ready - states.connected
+        if time.monotonic() > silence_end_s:
+            keys &= states.starting
+        if not keys or pool.time_ms >= 1000 * timeout_s:
+            with suppress(HearthlineError):
+                await coordinator.writer.propose_entries([AwaitValidators(False)])

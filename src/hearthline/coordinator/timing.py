@@ -12,3 +12,4 @@ ETCD_TIMEOUT_S = 5.0  # equals etcd's own for a request, to which etcd adds two 
 DISK_TIMEOUT_S = 5.0  # of one transaction or read, after which the coordinator is unhealthy
 MAINTENANCE_INTERVAL_S = 3.0  # of flushes, trims, repairs and other work that nothing waits for
 TIMER_MARGIN_S = 0.0015  # uvloop's timers can be this early; waiting for the rest would spin
+VALIDATOR_LAUNCH_TIMEOUT_S = 20.0  # until a new pool's validators have imported torch and connected

@@ -178,6 +178,9 @@ class PoolConfig(_Section, frozen=True):
     allow_cleartext: Annotated[
         bool, Meta(description="Allow http URLs beyond loopback; only for a trusted network.")
     ] = False
+    validator_start_timeout_s: Annotated[
+        int, Meta(ge=0, description="The longest that round 1 waits for validators' self-tests.")
+    ] = 600
     format_version: Literal[2] = 2
     object_store: ObjectStoreConfig | None = None
     removed_storage: tuple[StorageConfig, ...] | None = None  # they start only to hand over blobs

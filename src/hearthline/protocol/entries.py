@@ -78,6 +78,12 @@ class ValidatorsOffline(LogEntry, frozen=True):
     validators: tuple[Count, ...]
 
 
+class AwaitValidators(LogEntry, frozen=True):
+    """Start or end the wait of round 1 for the validators' self-tests."""
+
+    is_waiting: bool  # True is ignored when the pool already has storage nodes
+
+
 class PayoutAddressEntry(LogEntry, frozen=True):
     """A key's payout address. The ledger stores it; the state machine only orders it."""
 
@@ -216,7 +222,7 @@ OperatorEntry = (
     | SkipRounds
 )
 ClientEntry = ReservationEntry | CommitEntry | ReportEntry | PayoutAddressEntry | LeaveEntry
-LivenessEntry = StorageStopped | ValidatorsOffline
+LivenessEntry = StorageStopped | ValidatorsOffline | AwaitValidators
 Entry = ClientEntry | StorageEntry | SchedulerEntry | OperatorEntry | LivenessEntry
 
 

@@ -328,6 +328,9 @@ class StateMachine:
             case entries.ValidatorsOffline():
                 if self._round is not None and self._round.number == entry.round_number:
                     self._round.committees.registry.set_offline_validators(entry.validators)
+            case entries.AwaitValidators():
+                if not (entry.is_waiting and self.pool.storage_nodes):
+                    self.pool.awaits_validators = entry.is_waiting
             case MeanEntry():
                 if self._round is not None and self._round.number == entry.round_number:
                     self._round.process_mean(entry)

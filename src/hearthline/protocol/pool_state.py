@@ -54,6 +54,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     schedule: ScheduleState = msgspec.field(default_factory=ScheduleState)
     progress: TrainingProgress = msgspec.field(default_factory=TrainingProgress)
     is_paused: bool = False
+    awaits_validators: bool = False  # round 1 waits for their self-tests
     stakes: dict[PublicKey, Stake]
     deposit_ids: list[str] = []
     deposit_keys: dict[str, PublicKey] = {}  # by deposit ID
@@ -124,6 +125,8 @@ class PoolState(msgspec.Struct, kw_only=True):
             return "the operator to resume the paused pool"
         if not self.storage_nodes:
             return "a storage node to be registered"
+        if self.awaits_validators:
+            return "the validators to start; `hearthline pool resume` opens round 1 now"
         if (stop_reason := self.get_stop_reason()) and not self.vesting.pending_amount:
             return f"the operator: {stop_reason}"
         count, quorum_size = len(self.get_active_validators()), self.parameters.quorum_size
@@ -210,6 +213,7 @@ class PoolState(msgspec.Struct, kw_only=True):
                     f"the pool has protocol version {self.protocol_version}; run "
                     "`hearthline pool upgrade` before resuming it",
                 )
+            self.awaits_validators = False
             if self.progress.plateau_round_count >= self.parameters.plateau_rounds:
                 self.progress.plateau_round_count = 0
         self.is_paused = is_paused
