@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 from yarl import URL
 
+from hearthline.client.wire import ModelLoss, ValidatorHeartbeat
 from hearthline.coordinator.formats import Proposal
 from hearthline.coordinator.node import ENDPOINTS
 from hearthline.protocol import entries
@@ -50,6 +51,7 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
         "digest": "0" * 64,
     }
     claim = sign_message(key, pool.pool_id, SumClaim(**fields))
+    heartbeat = ValidatorHeartbeat(0, False, ModelLoss("0" * 64, 1))
     messages = {
         "/v1/reservations": sign_message(key, pool.pool_id, Reservation(number, 0)),
         "/internal/v1/rounds/{round_number}/worker-results": ["0" * 64],
@@ -58,6 +60,9 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
         "/v1/reports": [sign_message(key, pool.pool_id, Report(number, 0, "0" * 64, bytes(4), 0))],
         "/v1/payout-addresses": sign_message(key, pool.pool_id, PayoutAddress("account", 1)),
         "/v1/leave-requests": sign_message(key, pool.pool_id, LeaveRequest(number)),
+        "/v1/validator-heartbeats": sign_message(
+            cluster.validator_keys[0], pool.pool_id, heartbeat
+        ),
         "/internal/v1/reveal-checks": submissions[0].reveal,
         "/internal/v1/sum-checks": claim,
         "/internal/v1/proposals": [Proposal("id", [submissions[0].build_entry()])],
