@@ -28,11 +28,14 @@
   - The first restore rule did not advance the counts of segments that only an earlier restore knew. Random histories showed the reuse.
 - **Cost:** A segment that was added after the backup loses up to all batches of the lost rounds, beside what the others lose. After
   `--keep-held-out`, every later segment loses its share of them. A round with commits but no reveal uses a step batch.
-- **Still open:** A segment whose batches are used up is trained on, but not scored. With `--held-out-percent 1`, the added batches
+- **A third cause:** A segment whose batches were used up was trained on, but not scored. With `--held-out-percent 1`, the added batches
   lasted 19 rounds, of which 2 took step 0. Of the next 25 rounds, 10 did, and `rate_factor` fell to its minimum. With the default
-  share, the tester's pool would get there after about 190 rounds. Weights by held-out batches were worse (above). Two remedies were not built:
-  - Stopping the pool would also discard the earlier batches if the added text is like the earlier text, which the state machine cannot tell.
-  - A higher default share would hold out public text when an addition of an earlier release is lost and repeated.
+  share, the tester's pool would have got there after about 190 rounds. Weights by held-out batches were worse (above). Version 5 does two things:
+  - Additions hold out [the share of `init`](../held-out-share.md), so they outlast the earlier segments.
+  - For every other case, the pool stops when the latest segments with a third of the training sequences have no batches. The forecast counts
+    the draws up to that point exactly. The earlier batches then wait for an addition or a withdrawal, even if the added text is like the earlier text,
+    which the state machine cannot tell. A third is the limit of [small segments](small-segments-zero-honest-updates.md); the harm was measured only at 73%.
+  - Not built: leaving such a segment out of the shards. The model would forget it in paid rounds that the operator did not ask for.
+  - Limit: any addition resumes the pool until its own batches are used up, even a small one of other text.
 - **Tests:** `tests/protocol/test_batch_usage.py`, `tests/coordinator/test_lost_batches.py`,
-  `tests/operations/test_data.py::test_batches_of_concurrent_segments_are_verified_and_counted`.
-  Expected to fail: `tests/protocol/test_open_data_bugs.py`
+  `tests/operations/test_data.py::test_batches_of_concurrent_segments_are_verified_and_counted`

@@ -11,6 +11,7 @@
   | A message's `images`, or an image part with an empty `text` | The record is invalid |
   | Reasoning that the template removes | Counted in earlier turns; invalid in the last answer |
   | Message keys that the template ignores; a template's edits before the last 40 characters | Counted |
+  | Answers under an unknown role, which the loss omits | Counted by role |
   | Unknown tokens, and characters that the tokenizer deletes or changes | Counted. Over 5% drop the document, and most such documents refuse the data |
   | Bytes that a hub card's `encoding_errors` replaces | Refused |
   | The remainders of packing, and conversations that a pool of 0.1.0 cuts | Counted |

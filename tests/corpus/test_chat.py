@@ -331,3 +331,10 @@ def test_edited_messages_and_omitted_keys_are_counted(tmp_path):
         "Conversations whose message key 'name' the chat template omits: 1 "
         f"(first: {path}, line 2)",
     ]
+
+
+def test_answer_under_an_unknown_role_is_counted(tmp_path):
+    messages = [QUESTION, ANSWER | {"role": "Chatbot"}, QUESTION, ANSWER]
+    path = write_json_lines(tmp_path / "data.jsonl", [{"messages": messages}])
+    (change,) = load_documents(path)[1].changes
+    assert "role 'chatbot'" in change.reason and change.count == 1

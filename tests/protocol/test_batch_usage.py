@@ -1,12 +1,13 @@
 """Held-out batches follow the proportions of the training data."""
 
+import random
 from collections import Counter
 
 import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.batch_usage import BatchUsage, sort_round_batches
-from hearthline.protocol.entries import AddData
+from hearthline.protocol.entries import AddData, WithdrawData
 from tests.support.committees import run_round
 from tests.support.simulation import create_pool
 
@@ -79,6 +80,54 @@ def test_other_segments_replace_one_that_is_used_up_or_withdrawn():
     third = replace(first, held_out_root="2" * 64, held_out_batch_count=5)
     batches = BatchUsage().take_batches([first, second, third], 8, "0" * 64)
     assert sorted(batches) == [(0, 0), (0, 1), *((2, index) for index in range(5))]
+
+
+def test_no_round_trains_mostly_on_added_data_without_its_batches():
+    pool = create_pool(4)
+    sequence_count = 3 * pool.genesis.data.training_sequence_count
+    add_segment(pool, training_sequence_count=sequence_count, held_out_batch_count=6)
+    for _ in range(12):
+        if pool.machine.get_status().stop_reason:
+            return
+        (batches,) = run_rounds(pool, 1)
+        has_added_batch = any(segment_index == 1 for segment_index, _ in batches)
+        assert has_added_batch or pool.machine.pool.count_unused_batches()[1]
+
+
+def test_pool_that_added_data_stopped_continues_after_its_withdrawal():
+    pool = create_pool(4)
+    sequence_count = 3 * pool.genesis.data.training_sequence_count
+    add_segment(pool, training_sequence_count=sequence_count, held_out_batch_count=9)
+    run_rounds(pool, 1)
+    assert pool.machine.get_status().remaining_round_count == 2
+    run_rounds(pool, 2)
+    assert "withdraw" in pool.machine.get_status().stop_reason
+    pool.propose_entry(WithdrawData(1))
+    assert {index for index, _ in run_rounds(pool, 1)[0]} == {0}
+
+
+def test_usable_batches_end_with_those_of_the_latest_third_of_the_data():
+    generator, first = random.Random(0), create_pool(4).genesis.data
+    for _ in range(300):
+        segments = [
+            replace(
+                first,
+                held_out_root=str(index) * 64,
+                training_sequence_count=generator.choice([10, 20, 37, 100]),
+                held_out_batch_count=generator.randint(1, 12),
+                is_withdrawn=index == 1 and generator.random() < 0.3,
+            )
+            for index in range(generator.randint(1, 4))
+        ]
+        active = [segment for segment in segments if not segment.is_withdrawn]
+        latest, total = [], sum(segment.training_sequence_count for segment in active)
+        while 100 * sum(segment.training_sequence_count for segment in latest) < 33 * total:
+            latest.append(active.pop())
+        usage, counts = BatchUsage(), []
+        while any(map(usage.count_unused_batches, latest)):
+            counts.append(usage.count_usable_batches(segments))
+            usage.take_batches(segments, 1, "0" * 64)
+        assert [*counts, usage.count_usable_batches(segments)] == list(range(len(counts), -1, -1))
 
 
 def test_loss_that_rises_with_added_data_is_no_plateau():

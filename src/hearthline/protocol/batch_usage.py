@@ -25,6 +25,25 @@ def _get_weight(segment: DataSegment) -> int:
     return max(1, segment.training_sequence_count)
 
 
+def _find_next_numerator(
+    segments: Sequence[DataSegment], index: int, time: Fraction, last_index: int
+) -> int:
+    """Return the numerator at which segment `index` is due, after `last_index` was at `time`."""
+    numerator, remainder = divmod(time.numerator * _get_weight(segments[index]), time.denominator)
+    return numerator + (bool(remainder) or index <= last_index)
+
+
+def _list_latest_segments(segments: Sequence[DataSegment]) -> list[int]:
+    """Return the indexes of the fewest latest segments that are not small together."""
+    weights = [0 if segment.is_withdrawn else _get_weight(segment) for segment in segments]
+    missing_weight, indexes = _SMALL_SEGMENT_PERCENT * sum(weights), []
+    for index in reversed(range(len(segments))):
+        if missing_weight > 0:
+            indexes.append(index)
+        missing_weight -= 100 * weights[index]
+    return indexes
+
+
 def sort_round_batches(
     segments: Sequence[DataSegment], batches: Sequence[BatchId]
 ) -> tuple[BatchId, ...]:
@@ -92,6 +111,29 @@ class BatchUsage(msgspec.Struct):
         unused_count = segment.held_out_batch_count - self.get_used_count(segment)
         return 0 if segment.is_withdrawn else max(0, unused_count)
 
+    def count_usable_batches(self, segments: Sequence[DataSegment]) -> int:
+        """Return how many batches rounds can take until the latest data has none.
+
+        Further rounds would train on that data, but be scored only on the earlier data.
+        """
+        schedule = self._list_next_numerators(segments)
+        counts = {index: self.count_unused_batches(segments[index]) for index in schedule}
+        end_time, end_index = max(
+            (
+                (Fraction(schedule[index] + counts[index] - 1, _get_weight(segments[index])), index)
+                for index in _list_latest_segments(segments)
+                if index in schedule
+            ),
+            default=(Fraction(0), -1),
+        )
+        return sum(
+            min(
+                counts[index],
+                max(0, _find_next_numerator(segments, index, end_time, end_index) - numerator),
+            )
+            for index, numerator in schedule.items()
+        )
+
     def raise_used_counts(self, used_counts: Mapping[Digest, int]) -> None:
         """Mark at least `used_counts` batches as used."""
         for root, count in used_counts.items():
@@ -134,14 +176,21 @@ class BatchUsage(msgspec.Struct):
         }
         return tuple(next(by_segment[index]) for index in segment_indexes)
 
-    def _take_batch(self, segments: Sequence[DataSegment]) -> BatchId | None:
+    def _list_next_numerators(self, segments: Sequence[DataSegment]) -> dict[int, int]:
+        """Return the numerator of the next due time, by the index of each segment with batches."""
         last_numerator, last_index = self.last_due_time
-        last_time, due_times = Fraction(last_numerator, _get_weight(segments[last_index])), []
-        for index, segment in enumerate(segments):
-            if self.count_unused_batches(segment):
-                numerator, remainder = divmod(last_time * _get_weight(segment), 1)
-                numerator += bool(remainder) or index <= last_index
-                due_times.append((Fraction(numerator, _get_weight(segment)), index, numerator))
+        last_time = Fraction(last_numerator, _get_weight(segments[last_index]))
+        return {
+            index: _find_next_numerator(segments, index, last_time, last_index)
+            for index, segment in enumerate(segments)
+            if self.count_unused_batches(segment)
+        }
+
+    def _take_batch(self, segments: Sequence[DataSegment]) -> BatchId | None:
+        due_times = [
+            (Fraction(numerator, _get_weight(segments[index])), index, numerator)
+            for index, numerator in self._list_next_numerators(segments).items()
+        ]
         if not due_times:
             return None
         _, index, numerator = min(due_times)

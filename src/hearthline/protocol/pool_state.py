@@ -78,7 +78,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     @property
     def remaining_round_count(self) -> int:
         """The number of rounds that the unused held-out batches can serve."""
-        return sum(self.count_unused_batches()) // self.batches_per_round
+        return self.batch_usage.count_usable_batches(self.data) // self.batches_per_round
 
     def count_unused_batches(self) -> list[int]:
         """Return for each segment how many of its last held-out batches no round has used."""
@@ -114,6 +114,8 @@ class PoolState(msgspec.Struct, kw_only=True):
     def get_stop_reason(self) -> str | None:
         """Return why the next round cannot train, if it cannot."""
         if not self.remaining_round_count or not count_training_sequences(self.data):
+            if sum(self.count_unused_batches()) >= self.batches_per_round:
+                return "the added data has no unused held-out batch; add more data, or withdraw it"
             return "no unused held-out batch or no training data is left; add data to continue"
         return self.progress.get_stop_reason(self.parameters)
 

@@ -23,6 +23,7 @@ MAX_MESSAGE_COUNT = 512  # each answer costs one rendering of the whole conversa
 
 _PLACEHOLDER, _ANCHOR = "\ue000", "\ue001"  # private-use characters
 _BASIC_KEYS = {"role", "content", "weight", "tool_calls", "tool_call_id"}
+_KNOWN_ROLES = {"system", "developer", "user", "assistant", "tool"}
 _REASONING_KEYS = ("reasoning_content", "reasoning", "thinking")
 _CHECKED_LENGTH = 40  # characters of each message that must appear in the rendered text
 _MAX_CALL_SUFFIX_LENGTH = 80  # characters from a tool call's last argument to the end of its turn
@@ -92,7 +93,11 @@ class ChatRenderer:
             raise InvalidRecordError("the answer is blank")
         has_template = bool(self._template or self._tokenizer.chat_template)
         basic_content = ""
-        changes: list[str] = []
+        changes = []
+        if unknown_roles := {message["role"] for message in messages} - _KNOWN_ROLES:
+            changes.append(
+                f"Conversations with the role {min(unknown_roles)!r:.40}, which is not an answer"
+            )
         if has_template:
             text = self._render_messages(messages, conversation.tools)
             self._check_rendering(conversation, text)
