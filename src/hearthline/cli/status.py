@@ -204,6 +204,7 @@ def show_status(
             "Held-out data": f"{status.remaining_round_count:,} rounds left",
             "Storage nodes": f"{node_count - len(down_nodes)} of {node_count} up",
             "Storage down": ", ".join(down_nodes) or None,
+            "Storage slow": ", ".join(status.slow_storage_nodes) or None,
             **{f"Storage {name}": text for name, text in storage_health.items() if text != HEALTHY},
             **{
                 f"Coordinator {index}": f"{node_url} {text}"

@@ -27,6 +27,7 @@ from hearthline.client.transfer_rates import (
     TransferProgress,
 )
 from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.records import Status
 from hearthline.timing import ABANDON_TIMEOUT_S, REPORT_INTERVAL_S, STALL_TIMEOUT_S
 
 ResultT = TypeVar("ResultT")
@@ -100,6 +101,16 @@ class NodeHealth:
         self._retry_tokens = _MAX_RETRY_TOKENS
         self._suspected_until: dict[str, float] = {}
         self._successes = deque[tuple[float, NodeRequest]](maxlen=_RECENT_SUCCESS_COUNT)
+
+    @property
+    def avoided_names(self) -> frozenset[str]:
+        """The nodes that are down or slow, which get no new work."""
+        return self.down_names | self.slow_names
+
+    def adopt_status(self, status: Status) -> None:
+        """Take the down and the slow nodes from `status`."""
+        self.down_names = frozenset(status.down_storage_nodes)
+        self.slow_names = frozenset(status.slow_storage_nodes)
 
     def suspect_node(self, name: str) -> None:
         """Try `name` after the other nodes, until the log would have marked it as down."""

@@ -211,7 +211,7 @@ class HomeClient(HomeTransport):
         if self.latest_status is None or status.version >= self.latest_status.version:
             self.latest_status, self.opening = status, response.publication.body.opening
             self._clock.observe_clock(response.now_ms, send_ms)
-            self.storage.health.down_names = frozenset(status.down_storage_nodes)
+            self.storage.health.adopt_status(status)
             if self.opening is not None:
                 self.storage.set_declared_rate(self.opening.parameters, status.commit_count)
             urls = response.publication.body.coordinator_urls

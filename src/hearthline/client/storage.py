@@ -112,11 +112,13 @@ class StorageClient(StorageTransport):
     def rank_join_nodes(self, spec: ModelSpec, round_number: int) -> list[str]:
         """Return one live node of each host; the first JOIN_NODE_COUNT derive the round's mean.
 
-        The roots of its relay tree come first, since they are connected to all nodes.
+        The roots of its relay tree come first, since they are connected to all nodes. Slow nodes
+        come last.
         """
         parents = self.placement.build_relay_tree(build_mean_header(spec)[1])
         names = self.rank_live_nodes(hash_tagged("join-nodes", round_number))
-        return self.placement.spread_nodes(sorted(names, key=lambda name: bool(parents[name])))
+        names.sort(key=lambda name: bool(parents[name]))
+        return sorted(self.placement.spread_nodes(names), key=self.health.slow_names.__contains__)
 
     async def upload_public_file(self, path: Path) -> BlobRef:
         """Store the file at `path` permanently. This needs `peer_token`."""

@@ -54,7 +54,7 @@ class UploadState(msgspec.Struct, frozen=True):
 
     offset: int  # bytes received; an interrupted upload resumes here
     is_active: bool  # the node is serving a request for this reveal
-    is_connected: bool  # the node's heartbeats reach the log
+    is_connected: bool  # the node's heartbeats reach the log, which does not have it as slow
     remaining_ms: int = 0  # at least, until the deadline of the open reveal window
 
 

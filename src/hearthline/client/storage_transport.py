@@ -69,13 +69,13 @@ class StorageTransport:
         self.health.down_names = frozenset(down)
 
     async def follow_status(self, status: Status, coordinator_client: CoordinatorClient) -> None:
-        """Adopt the list of nodes and the down nodes of `status`."""
+        """Adopt the list of nodes and the down and slow nodes of `status`."""
         if status.storage_version != self._storage_version:
             if nodes := (await coordinator_client.get_pool()).storage_nodes:
                 self.set_nodes(nodes)
             self._storage_version = status.storage_version
         self.round_number = status.round_number
-        self.health.down_names = frozenset(status.down_storage_nodes)
+        self.health.adopt_status(status)
 
     def set_declared_rate(self, parameters: Parameters, client_count: int = 1) -> None:
         """Expect this client's share of the nodes' links, which `client_count` clients use."""

@@ -63,8 +63,8 @@ async def run_warmups(transport: StorageTransport, warmups: Iterable[Warmup]) ->
             if warmup.is_for_uploads and any(sizes):
                 await _transfer_bytes(transport, warmup, max(sizes))
 
-    down_names = transport.health.down_names
-    await asyncio.gather(*(warm_node(item) for item in warmups if item.name not in down_names))
+    skipped = transport.health.avoided_names
+    await asyncio.gather(*(warm_node(item) for item in warmups if item.name not in skipped))
 
 
 async def _transfer_bytes(

@@ -119,6 +119,11 @@ def list_errors(
     """Yield what stops rounds or removes redundancy, apart from unreachable coordinators."""
     if names := ", ".join(status.down_storage_nodes):
         yield f"Storage down: {names}. Restart them, or run `hearthline pool remove-storage`."
+    if names := ", ".join(status.slow_storage_nodes):
+        yield (
+            f"Storage slow: {names}. The link is far below storage_bytes_per_s, so the pool avoids "
+            "these nodes. Repair it, or run `hearthline pool remove-storage`."
+        )
     margin_ms = _DELAY_TIMEOUT_COUNT * machine.parameters.task_timeout_ms
     if machine.committees and (machine.overdue_ms or 0) > -margin_ms:
         yield f"Round {status.round_number} is delayed. It is waiting for {status.waiting_for}."
@@ -126,7 +131,8 @@ def list_errors(
         keys = [
             key for key in _list_awaited_validators(registry, status) if key not in starting_keys
         ]
-        if status.reveal_count and keys:
+        # Validators may only be waiting for their inputs.
+        if status.reveal_count and keys and not status.slow_storage_nodes:
             text = _describe_validators(keys, len(registry.keys), "have not answered")
             yield f"{text} {_RESTART_ADVICE}"
     if status.is_overdue:

@@ -24,6 +24,7 @@ from hearthline.protocol.entries import (
     Entry,
     HeartbeatEntry,
     OperatorEntry,
+    SlowLinksEntry,
     StorageEntry,
 )
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -75,7 +76,7 @@ async def append_entries(
     if principal == OPERATOR:
         return await coordinator.submissions.append_entries(message, parameters.idempotency_key)
     for entry in message:
-        is_foreign = isinstance(entry, HeartbeatEntry) and entry.node != principal
+        is_foreign = isinstance(entry, HeartbeatEntry | SlowLinksEntry) and entry.node != principal
         if is_foreign or not isinstance(entry, StorageEntry):
             raise RefusedError(
                 ErrorCode.UNAUTHORIZED,

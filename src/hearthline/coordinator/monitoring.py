@@ -60,6 +60,12 @@ class CoordinatorCollector(Collector):
         for phase in Phase:
             phases.add_metric([phase], phase is replica.get_status().phase)
         yield phases
+        slow_nodes = GaugeMetricFamily(
+            "hearthline_slow_storage_node", "1 for each node whose link is slow.", labels=["node"]
+        )
+        for name in replica.get_status().slow_storage_nodes:
+            slow_nodes.add_metric([name], 1)
+        yield slow_nodes
         yield CounterMetricFamily(
             "hearthline_log_entries", "Log entries applied by this process.", replica.entry_count
         )

@@ -65,6 +65,13 @@ class HeartbeatEntry(LogEntry, frozen=True):
     was_only_paused: bool = False  # the sole cause of `has_lost_uploads`; partial uploads remain
 
 
+class SlowLinksEntry(LogEntry, frozen=True):
+    """The link probes of storage node `node` lag from the peers `sources`, and from no others."""
+
+    node: str
+    sources: tuple[str, ...]
+
+
 class StorageStopped(LogEntry, frozen=True):
     """A coordinator found that storage node `node` no longer runs, so it will log no reveal."""
 
@@ -204,7 +211,7 @@ class SkipRounds(LogEntry, frozen=True):
     next_round_number: Count
 
 
-StorageEntry = RevealEntry | SumEntry | MeanEntry | ModelEntry | HeartbeatEntry
+StorageEntry = RevealEntry | SumEntry | MeanEntry | ModelEntry | HeartbeatEntry | SlowLinksEntry
 OperatorEntry = (
     SetParameters
     | SetPaused

@@ -211,6 +211,7 @@ class StateMachine:
             gradient=round_.committees.gradient if round_ else None,
             storage_version=pool.storage_version,
             down_storage_nodes=self.get_down_storage_nodes(),
+            slow_storage_nodes=pool.get_slow_storage_nodes(),
             is_paused=pool.is_paused,
             stop_reason=None if is_training else pool.get_stop_reason(),
             spent_amount=pool.progress.spent_amount,
@@ -281,7 +282,8 @@ class StateMachine:
 
     def _get_status_key(self) -> tuple[object, ...]:
         pool, round_ = self.pool, self._round
-        key = (pool.is_paused, pool.storage_version, self.get_down_storage_nodes())
+        storage_key = (self.get_down_storage_nodes(), pool.get_slow_storage_nodes())
+        key = (pool.is_paused, pool.storage_version, *storage_key)
         if round_ is None:
             return (*key, pool.protocol_version, pool.lost_rounds)
         progress = (round_.next_deadline_ms, round_.phase, round_.committees.mean, round_.recipe)
@@ -323,6 +325,8 @@ class StateMachine:
             case entries.HeartbeatEntry():
                 max_lead_ms = self.parameters.storage_timeout_ms // 2
                 self.pool.storage_health.process_heartbeat(entry, self.time_ms, max_lead_ms)
+            case entries.SlowLinksEntry():
+                self.pool.slow_links.process_report(entry, self.time_ms)
             case entries.StorageStopped():
                 self.pool.storage_health.process_stop(entry)
             case entries.ValidatorsOffline():

@@ -22,6 +22,7 @@ from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Stake
 from hearthline.protocol.rounds.established import EstablishedWorkers
+from hearthline.protocol.rounds.slow_links import SlowLinks
 from hearthline.protocol.rounds.storage_health import StorageHealth
 from hearthline.protocol.scoring.measurements import Measurement, Reference
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
@@ -61,6 +62,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     storage_nodes: tuple[StorageNode, ...] = ()
     storage_version: int = 0
     storage_health: StorageHealth = msgspec.field(default_factory=StorageHealth)
+    slow_links: SlowLinks = msgspec.field(default_factory=SlowLinks)
     data: tuple[DataSegment, ...]
     restored_round_reward: int = 0  # the highest `round_reward` since a restore; 0 without one
     batch_usage: BatchUsage = msgspec.field(default_factory=BatchUsage)
@@ -94,6 +96,10 @@ class PoolState(msgspec.Struct, kw_only=True):
             count -= skipped_count
         if count:
             usage.lost_batches.append(LostBatches(count, {}))
+
+    def get_slow_storage_nodes(self) -> tuple[str, ...]:
+        """Return the storage nodes whose link is slow."""
+        return self.slow_links.get_slow_nodes(self.storage_nodes, self.time_ms)
 
     def get_active_validators(self) -> tuple[PublicKey, ...]:
         """Return the validators of the next round, sorted.

@@ -50,7 +50,8 @@ class LossDetector:
         restarted = counts - (self._lost_upload_counts or counts)
         removed = (self._lost_upload_counts or counts).keys() - counts.keys()
         silent = health.get_silent_nodes(machine.parameters.storage_timeout_ms)
-        self._failure_ms |= dict.fromkeys(silent.union(restarted, removed), clock_ms)
+        failed = silent.union(restarted, removed, machine.pool.get_slow_storage_nodes())
+        self._failure_ms |= dict.fromkeys(failed, clock_ms)
         self._lost_upload_counts = counts
 
     def _has_failed(self, blob: BlobRef, since_ms: int) -> bool:

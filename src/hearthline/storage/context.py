@@ -79,6 +79,11 @@ class NodeContext:
         return self.name in self.peers.urls
 
     @property
+    def is_slow(self) -> bool:
+        """Whether the log has this node's link as slow."""
+        return self.name in self.peers.health.slow_names
+
+    @property
     def write_quorum(self) -> int:
         """The least number of fsynced copies that an acknowledgement needs."""
         return compute_write_quorum(self.parameters.replica_count, self.peers.placement.host_count)
@@ -97,6 +102,12 @@ class NodeContext:
     def compute_transfer_s(self, size: int) -> float:
         """Return the time for which `size` bytes occupy the node's link."""
         return size / self.parameters.storage_bytes_per_s
+
+    def check_link(self) -> None:
+        """Send a client to another node if this one is slow."""
+        if self.is_slow:
+            message = f"the link of {self.name} is far slower than storage_bytes_per_s"
+            raise RefusedError(ErrorCode.OVERLOADED, message)
 
     def check_signature(self, message: Signed[Any]) -> None:
         """Refuse `message` unless its key signed it for this pool."""

@@ -92,7 +92,8 @@ class MeanJoiner:
                     log_timing(round_number, "join", times_ms | {"computed": get_time_ms()})
                 assert mean is not None
                 holders = set(status.mean.holders if status.mean else ())
-                if is_new or holders.issubset(status.down_storage_nodes):
+                is_needed = is_new or holders <= context.peers.health.avoided_names
+                if is_needed and not context.is_slow:
                     entry = MeanEntry(round_number, compute_mean_digest(inputs), mean)
                     await context.append_entry(entry)
             except RefusedError as error:

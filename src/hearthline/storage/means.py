@@ -56,8 +56,9 @@ class MeanSender:
 
         with self._request_limit.acquire_slot():
             await context.wait_for_status(
-                lambda status: find_mean(status) or is_over(status), timeout_s
+                lambda status: find_mean(status) or is_over(status) or context.is_slow, timeout_s
             )
+            context.check_link()
             if mean := find_mean(status := context.status):
                 with contextlib.suppress(TimeoutError):  # a worker leaves a node that is silent
                     async with asyncio.timeout_at(end_s) as scope:

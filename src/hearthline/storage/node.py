@@ -45,6 +45,7 @@ from hearthline.storage.home import HomeService
 from hearthline.storage.ingress import Ingress
 from hearthline.storage.joins import MeanJoiner
 from hearthline.storage.limits import ConcurrencyLimit, convert_token_refusal, wait_for_coordinator
+from hearthline.storage.link_probes import LINK_PROBE_PATH, LinkMonitor
 from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
 from hearthline.storage.probes import ProbeReceiver
@@ -121,6 +122,7 @@ class StorageServer:
         self._sender = BlobSender(context, transfers, relay, bucket)
         self._means = MeanSender(context, relay, self._sender)
         self._warmer = ConnectionWarmer(context, replicator, self._sender)
+        self._links = LinkMonitor(context)
         self._sums = SumReceiver(context, transfers)
         self._models = ModelBuilder(context, relay, replicator)
         self._repairer = Repairer(context, replicator)
@@ -155,6 +157,7 @@ class StorageServer:
                 web.get("/internal/v1/copysets/{digest}", self._get_copyset),
                 web.post("/internal/v1/inventory", self._compare_inventory),
                 web.put(PEER_WARMUP_PATH, self._put_warmup),
+                web.get(LINK_PROBE_PATH, self._get_link_probe),
                 web.post("/internal/v1/losses", self._receive_loss_notice),
             ]
         )
@@ -192,6 +195,7 @@ class StorageServer:
                 self._reveals.drop_sealed_uploads,
                 self._relay.cache_round_blobs,
                 self._warmer.warm_peers,
+                self._links.monitor_links,
                 MeanJoiner(self._context).follow_rounds,
                 self._models.follow_means,
                 CandidateCollector(self._context, self._repairer).collect_candidates,
@@ -353,6 +357,10 @@ class StorageServer:
         self._require_peer(request)
         query = service.read_parameters(request, _BlobQuery)
         return service.encode_response(self._locator.get_copyset(query.digest, query.round_number))
+
+    async def _get_link_probe(self, request: web.Request) -> web.Response:
+        self._require_peer(request)
+        return self._links.build_response()
 
     async def _put_warmup(self, request: web.Request) -> web.StreamResponse:
         self._require_peer(request)

@@ -63,7 +63,9 @@ class Replicator:
         own_names = [context.name] if context.is_member and not is_cached else []
         names = self.list_targets(blob.digest, location, own_names)
         live_count = sum(name not in peers.health.down_names for name in names)
-        names = names[: max(live_count, context.write_quorum)]
+        skipped_names = peers.health.avoided_names - set(own_names * context.is_slow)
+        names.sort(key=skipped_names.__contains__)
+        names = names[: max(len(set(names) - skipped_names), context.write_quorum)]
         count = min(context.parameters.replica_count, len(names))
         stall_timeout_s = self._compute_stall_timeout_s(blob)
         if context.write_quorum < count and not is_urgent:  # a slow node must not cost a copy
@@ -71,7 +73,7 @@ class Replicator:
         policy = _build_policy(stall_timeout_s, count, context.write_quorum)
         policy = replace(policy, is_urgent=is_urgent, sites=peers.placement.sites)
         holders = await self._run_copies(blob, location, names, policy, is_cached, is_synced=True)
-        if len(holders) < count:
+        if len(holders) < max(count, min(context.parameters.replica_count, live_count)):
             self.incomplete_locations.add(location)
         return BlobRef(blob.digest, blob.size, tuple(sorted(holders, key=names.index)))
 

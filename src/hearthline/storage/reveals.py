@@ -31,7 +31,7 @@ from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.unchecked import UncheckedLimit
 from hearthline.storage.upload import UpdateDescription, Upload
-from hearthline.timing import CHECK_INTERVAL_S
+from hearthline.timing import CHECK_INTERVAL_S, STALL_TIMEOUT_S
 
 MAX_UNCHECKED_UPLOADS = 4096  # that have bytes, and wait for a coordinator's check
 MAX_REQUESTS_PER_REVEAL = 64
@@ -80,7 +80,8 @@ class RevealReceiver:
         remaining_ms = max(0, int(1000 * self._ingress.get_remaining_s()))
         if remaining_ms and self._context.status.round_number != round_number:
             remaining_ms = 0
-        return UploadState(offset, has_request, self._heartbeats.is_connected, remaining_ms)
+        is_connected = self._heartbeats.is_connected and not self._context.is_slow
+        return UploadState(offset, has_request, is_connected, remaining_ms)
 
     async def receive_reveal(
         self,
@@ -101,6 +102,8 @@ class RevealReceiver:
         with self._request_limit.acquire_slot(key):
             await self._ingress.wait_for_earlier_bytes(request, key)
             if key not in self._complete:
+                if may_redirect and self._ingress.get_remaining_s() > STALL_TIMEOUT_S:
+                    context.check_link()
                 if may_redirect and not has_received_body(request):
                     self._ingress.check_capacity(message.body.size - offset)
                 if max_backlog_ms is not None:

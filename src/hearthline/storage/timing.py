@@ -7,6 +7,11 @@ STATUS_LAG_S = 0.4  # by which a client may learn of a status before this node d
 COPY_BACKLOG_S = 1.2  # of link time in concurrent reveals; with more, all finish late together
 DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
 
+# Link probes
+LINK_PROBE_S = 0.005  # of link time; a link that is 100 times too slow then needs twice the lag
+LINK_PROBE_LAG_S = 0.25  # exceeds TCP's least retransmission timeout
+LINK_PROBE_INTERVAL_S = 5.0  # from send-by until finality, probes follow `CHECK_INTERVAL_S` instead
+
 # Background work
 SCRUB_INTERVAL_S = 30.0  # between passes over all blobs, and at most between tries of the archive
 FULL_REPAIR_INTERVAL_S = 3600.0  # in case a loss went unannounced

@@ -93,6 +93,7 @@ function renderStatus({ pool, status, totals }) {
     Reveals: status.phase === "final" ? null : status.reveal_count,
     Validators: totals.validator_count,
     "Storage nodes up": `${nodeCount - status.down_storage_nodes.length} of ${nodeCount}`,
+    "Slow storage nodes": status.slow_storage_nodes?.join(", ") || null,
     "Rounds of data left": status.remaining_round_count,
   }));
   const budget = totals.total_budget;

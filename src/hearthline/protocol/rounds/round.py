@@ -194,7 +194,8 @@ class Round:
     def process_mean(self, entry: MeanEntry) -> None:
         """Take the mean that a storage node has derived, if it is needed."""
         if merge := self.committees.merge:
-            merge.process_mean(entry, self._list_silent_nodes())
+            slow_nodes = self._pool.get_slow_storage_nodes()
+            merge.process_mean(entry, self._list_silent_nodes().union(slow_nodes))
 
     def process_model(self, entry: ModelEntry) -> None:
         """Keep the first stored model of each candidate step."""

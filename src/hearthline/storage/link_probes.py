@@ -1,0 +1,169 @@
+"""Link probes, by which the log learns of a node whose heartbeats pass but whose link is slow.
+
+A sum has a single copy, so no reader can continue it from another node. The pool must instead
+avoid such a node. See journal/slow-transfers.md.
+"""
+
+import asyncio
+import contextlib
+import math
+import time
+
+import aiohttp
+import psutil
+from aiohttp import web
+
+from hearthline.client.concurrency import Notifier
+from hearthline.client.failover import REQUEST_ERRORS, cancel_task
+from hearthline.client.transfer_rates import SLOWDOWN_FACTOR, TransferProgress
+from hearthline.protocol.entries import SlowLinksEntry
+from hearthline.protocol.placement import Placement, interleave_groups
+from hearthline.protocol.records import Phase
+from hearthline.protocol.rounds.slow_links import REPORT_LIFETIME_MS, SOURCE_COUNT
+from hearthline.storage import timing
+from hearthline.storage.context import NodeContext
+from hearthline.timing import CHECK_INTERVAL_S, NODE_TIMEOUT_S
+
+LINK_PROBE_PATH = "/internal/v1/link-probe"
+
+_MIN_PROBE_SIZE = 2**17  # exceeds the usual burst of a traffic shaper
+_MAX_PROBE_SIZE = 2**21
+_SLOW_START_ROUND_TRIPS = 8  # for a probe on an idle connection
+_REPORT_INTERVAL_S = REPORT_LIFETIME_MS / 3000
+
+
+def list_probe_sources(placement: Placement, name: str, down_names: frozenset[str]) -> list[str]:
+    """Return the successors of `name` in a ring whose neighbors share a site but not a host."""
+    live_names = [item for item in placement.hosts if item == name or item not in down_names]
+    live_names.sort(key=placement.hosts.__getitem__)
+    ring = interleave_groups(live_names, placement.hosts.__getitem__)
+    ring.sort(key=placement.sites.__getitem__)
+    index = ring.index(name)
+    return (ring[index + 1 :] + ring[:index])[:SOURCE_COUNT]
+
+
+class _InterfaceRate:
+    """The rate of the host's busiest network interface in one direction, for all its programs."""
+
+    def __init__(self, counter_name: str) -> None:
+        self._counter_name = counter_name
+        self._sizes: dict[str, int] = {}
+        self._sample_s, self._bytes_per_s = -math.inf, 0.0
+
+    def measure_rate(self) -> float:
+        """Return the bytes per second since the last sample, unless that one is recent."""
+        if (elapsed_s := time.monotonic() - self._sample_s) >= timing.LINK_PROBE_LAG_S / 2:
+            counters = psutil.net_io_counters(pernic=True).items()
+            sizes = {name: getattr(item, self._counter_name) for name, item in counters}
+            names = (sizes.keys() & self._sizes.keys()) - {"lo", "lo0"}
+            size = max((sizes[name] - self._sizes[name] for name in names), default=0)
+            self._sizes, self._sample_s = sizes, time.monotonic()
+            self._bytes_per_s = size / elapsed_s
+        return self._bytes_per_s
+
+
+class LinkMonitor:
+    """Downloads probes from two peers, and logs those that lag although neither link is busy."""
+
+    def __init__(self, context: NodeContext) -> None:
+        self._context = context
+        self._slow_sources: list[str | None] = [None] * SOURCE_COUNT
+        self._sources_changed = Notifier()
+        self._latencies_s: dict[str, float] = {}  # the least of each source
+        self._sent = _InterfaceRate("bytes_sent")
+        self._received = _InterfaceRate("bytes_recv")
+
+    @property
+    def _min_bytes_per_s(self) -> float:
+        return self._context.parameters.storage_bytes_per_s / SLOWDOWN_FACTOR
+
+    def build_response(self) -> web.Response:
+        """Return a probe. It is empty if the link is busy, which shows that it is not slow."""
+        size = round(timing.LINK_PROBE_S * self._context.parameters.storage_bytes_per_s)
+        size = min(max(size, _MIN_PROBE_SIZE), _MAX_PROBE_SIZE)
+        is_busy = self._sent.measure_rate() >= self._min_bytes_per_s
+        return web.Response(body=bytes(0 if is_busy else size))
+
+    async def monitor_links(self) -> None:
+        """Run until cancelled."""
+        async with asyncio.TaskGroup() as tasks:
+            for index in range(SOURCE_COUNT):
+                tasks.create_task(self._monitor_source(index))
+            await self._log_reports()
+
+    async def _log_reports(self) -> None:
+        logged: tuple[str, ...] = ()
+
+        def list_slow_sources() -> tuple[str, ...]:
+            return tuple(sorted(set(filter(None, self._slow_sources))))
+
+        def has_changed() -> bool:
+            return list_slow_sources() != logged
+
+        while True:
+            if await self._sources_changed.wait_until(has_changed, _REPORT_INTERVAL_S) or logged:
+                logged = list_slow_sources()
+                with contextlib.suppress(*REQUEST_ERRORS):  # a report expires, and is repeated
+                    await self._context.append_entry(SlowLinksEntry(self._context.name, logged))
+
+    async def _monitor_source(self, index: int) -> None:
+        context, peers, probe_s = self._context, self._context.peers, -math.inf
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            if time.monotonic() - probe_s < self._choose_interval_s(index):
+                continue
+            probe_s, slow_name = time.monotonic(), None
+            if context.is_member:
+                names = list_probe_sources(peers.placement, context.name, peers.health.down_names)
+                if index < len(names) and await self._is_source_slow(names[index]):
+                    slow_name = names[index]
+            self._slow_sources[index] = slow_name
+            self._sources_changed.notify_all()
+
+    def _choose_interval_s(self, index: int) -> float:
+        """Probe often only while a round ends, and spare a link that is known to be slow."""
+        context, status = self._context, self._context.status
+        if self._slow_sources[index] or status.phase is Phase.COMMIT:
+            return timing.LINK_PROBE_INTERVAL_S
+        if status.phase is Phase.FINAL:
+            return math.inf
+        is_ending = context.coordinator.get_pool_time_ms() >= status.send_by_ms
+        return 0.0 if is_ending else timing.LINK_PROBE_INTERVAL_S
+
+    async def _is_source_slow(self, name: str) -> bool:
+        """A probe without an answer accuses no node, but on a congested link it confirms a lag."""
+        is_lagging = name in self._slow_sources or await self._run_probe(name)
+        return bool(is_lagging) and await self._run_probe(name) is not False
+
+    async def _run_probe(self, name: str) -> bool | None:
+        """Return whether a probe from `name` lags, or None without a response."""
+        start_s = time.monotonic()
+        with contextlib.suppress(*REQUEST_ERRORS):
+            async with (
+                asyncio.timeout(NODE_TIMEOUT_S) as scope,
+                self._context.peers.open_response(name, "GET", LINK_PROBE_PATH) as response,
+            ):
+                scope.reschedule(None)
+                latency_s = min(time.monotonic() - start_s, self._latencies_s.get(name, math.inf))
+                self._latencies_s[name] = latency_s
+                self._received.measure_rate()
+                max_lag_s = timing.LINK_PROBE_LAG_S + _SLOW_START_ROUND_TRIPS * latency_s
+                is_lagging = await self._detect_lag(response, max_lag_s)
+                return is_lagging and self._received.measure_rate() < self._min_bytes_per_s
+        return None
+
+    async def _detect_lag(self, response: aiohttp.ClientResponse, max_lag_s: float) -> bool:
+        """Time advances by one step per poll, so a stall of this process is no lag."""
+        transfer, time_s = TransferProgress(self._min_bytes_per_s), 0.0
+        reading = asyncio.create_task(response.read())
+        try:
+            while not reading.done():
+                transfer.record_bytes(response.content.total_bytes - transfer.size, time_s)
+                if transfer.compute_lag_s(time_s) >= max_lag_s:
+                    return True
+                await asyncio.wait([reading], timeout=(step_s := timing.LINK_PROBE_LAG_S / 5))
+                time_s += step_s
+            reading.result()
+            return False
+        finally:
+            cancel_task(reading)

@@ -1,0 +1,84 @@
+"""Which nodes the logged link probes name, and what the pool does about them."""
+
+import pytest
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from hearthline.coordinator.alerts import list_errors
+from hearthline.protocol.committees.entries import MeanEntry, ReissueTask, SumEntry
+from hearthline.protocol.entries import ReportEntry, SlowLinksEntry
+from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.rounds.slow_links import REPORT_LIFETIME_MS, SlowLinks
+from tests.support.committees import finish_round, list_entries, run_until
+from tests.support.simulation import apply_entry, create_pool
+
+
+@pytest.mark.parametrize(
+    ("names", "reports", "expected"),
+    [
+        ("abc", "b:a c:a", "a"),  # its uplink
+        ("abc", "a:bc", "a"),  # its downlink
+        ("abc", "a:bc b:a c:a", "a"),
+        ("abc", "b:a", ""),  # one route
+        ("abc", "b:a c:a c:", ""),  # it has recovered
+        ("abc", "a:bc b:ac c:ab", ""),  # storage_bytes_per_s is wrong
+        ("abcde", "e:a a:b d:a e:ab", "ab"),  # e is not slow, although both its sources are
+        ("bcd", "b:a c:a", ""),  # it has left the pool
+    ],
+)
+def test_reports_name_only_a_minority_of_slow_nodes(names, reports, expected):
+    links, nodes = SlowLinks(), tuple(StorageNode(name, "http://node") for name in names)
+    for report in reports.split():
+        links.process_report(SlowLinksEntry(report[0], tuple(report[2:])), 0)
+    assert links.get_slow_nodes(nodes, REPORT_LIFETIME_MS - 1) == tuple(expected)
+    assert links.get_slow_nodes(nodes, REPORT_LIFETIME_MS) == ()
+
+
+def report_slow_node(pool, name="storage-0"):
+    for node in [item for item in world.STORAGE_NODES if item.name != name][:2]:
+        apply_entry(pool.machine, SlowLinksEntry(node.name, (name,)))
+
+
+def test_only_the_sums_on_a_slow_node_are_recomputed():
+    pool = create_pool(20)
+    pool.start_round(world.build_keys("worker", 30))
+    machine, merge = pool.machine, pool.machine.committees.merge
+    run_until(pool, lambda: merge.levels[1])
+    keys = pool.validator_keys
+    pool.offline = {keys[item] for item in merge.levels[1][0].assigned_ms}  # they download nothing
+    run_until(pool, lambda: sum(item.entry is not None for item in merge.levels[0]) > 10)
+    version = machine.status_version
+    report_slow_node(pool)
+    assert machine.status_version > version
+    run_until(pool, lambda: list_entries(pool, ReissueTask))
+    holders = {
+        item.message.body.task_id: item.blob.holders for item in list_entries(pool, SumEntry)
+    }
+    assert {holders[item.task_id] for item in list_entries(pool, ReissueTask)} == {("storage-0",)}
+    pool.offline = set()
+    finish_round(pool)
+
+
+def test_mean_of_a_slow_node_is_replaced():
+    pool = create_pool(20)
+    pool.start_round(world.build_keys("worker", 30))
+    run_until(pool, lambda: pool.machine.get_status().mean)
+    entry = list_entries(pool, MeanEntry)[0]
+    report_slow_node(pool, *entry.mean.holders)
+    mean = replace(entry.mean, holders=("another",))
+    apply_entry(pool.machine, replace(entry, mean=mean))
+    assert pool.machine.get_status().mean == mean
+
+
+def test_delayed_round_names_the_slow_node_instead_of_the_validators():
+    pool = create_pool(7)
+    pool.is_entry_lost = lambda entry: isinstance(entry, ReportEntry)
+    pool.start_round(world.build_keys("worker", 8))
+
+    def describe_errors():
+        return " ".join(list_errors(pool.machine, pool.machine.get_status()))
+
+    run_until(pool, lambda: "validators have not answered" in describe_errors())
+    report_slow_node(pool)
+    assert "Storage slow: storage-0." in describe_errors()
+    assert "validators have not answered" not in describe_errors()

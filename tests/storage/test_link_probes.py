@@ -1,0 +1,67 @@
+"""A storage node whose heartbeats pass, but whose responses trickle."""
+
+from collections import Counter
+from types import SimpleNamespace
+
+from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.placement import Placement
+from hearthline.storage import link_probes
+from tests.support.refusals import get_refusal_code
+from tests.support.storage_cluster import wait_until
+
+
+async def test_pool_names_and_avoids_a_slow_node_until_it_recovers(proxied_cluster):
+    cluster, name = proxied_cluster, "storage-0"
+    (submission,) = await cluster.open_reveal_window()
+    cluster.proxies[name].bytes_per_s = 50_000
+    await cluster.wait_for_status(lambda status: status.slow_storage_nodes == (name,))
+    async with cluster.session.get(f"{cluster.processes.urls[0]}/metrics") as response:
+        assert f'hearthline_slow_storage_node{{node="{name}"}} 1' in await response.text()
+    path = f"/v1/means/{cluster.round_number}?wait_ms=30000"
+    assert (
+        await get_refusal_code(cluster.client.send_request(name, "GET", path, dict)) == "overloaded"
+    )
+    upload = cluster.put_message(
+        name, "/v1/reveals?may_redirect=true", submission.reveal, submission.data
+    )
+    assert await get_refusal_code(upload) == "overloaded"
+
+    home = await cluster.create_home(name)
+    await home.get_status()
+    assert home.list_nodes()[-1].name == name
+    assert home.storage.rank_join_nodes(cluster.spec, 1)[-1] == name
+    await home.run_upload(home.create_upload(submission.reveal, submission.data))
+
+    cluster.proxies[name].bytes_per_s = None
+    await cluster.wait_for_status(lambda status: not status.slow_storage_nodes)
+    await wait_until(lambda: name in cluster.list_holders(submission.blob))
+
+
+def test_each_live_node_has_two_observers_on_other_hosts():
+    placement = Placement(
+        StorageNode(f"node-{index}", "http://node", host=str(index // 2), site=str(index // 8))
+        for index in range(16)
+    )
+    sources = {
+        name: link_probes.list_probe_sources(placement, name, frozenset(["node-1"]))
+        for name in placement.hosts.keys() - {"node-1"}
+    }
+    counts = Counter(source for names in sources.values() for source in names)
+    assert counts == dict.fromkeys(sources, 2)
+    for name, names in sources.items():
+        assert len({placement.hosts[item] for item in (name, *names)}) == 3
+
+
+def test_busy_link_sends_no_probe(monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: time_s)
+    monkeypatch.setattr(link_probes, "time", clock)
+    monkeypatch.setattr(
+        link_probes.psutil,
+        "net_io_counters",
+        lambda pernic: {"eth0": SimpleNamespace(bytes_sent=sent_size)},
+    )
+    monitor, sizes = link_probes.LinkMonitor(SimpleNamespace(parameters=Parameters())), []
+    for time_s, sent_size in enumerate([0, 10**6, 10**8]):  # noqa: B007
+        sizes.append(len(monitor.build_response().body))
+    assert sizes == [500_000, 500_000, 0]
