@@ -11,6 +11,7 @@ from aiohttp.test_utils import RawTestServer
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.coordinator_transport import UpgradeRequiredError
 from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.version import PROTOCOL_VERSION
 from tests.support.refusals import get_refusal_code
 
 POOL_HEADERS = {"Hearthline-Pool": "a" * 64}
@@ -76,7 +77,8 @@ async def test_urls_of_two_pools_are_refused(start_server):
 
 
 async def test_later_protocol_version_is_not_retried(start_server):
-    url = await start_server(build_handler("unknown format", {"Hearthline-Protocol": "5"}))
+    headers = {"Hearthline-Protocol": str(PROTOCOL_VERSION + 1)}
+    url = await start_server(build_handler("unknown format", headers))
     async with CoordinatorClient(url) as client:
         with pytest.raises(UpgradeRequiredError, match="upgrade Hearthline"):
             await client.get_status()
