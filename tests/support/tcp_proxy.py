@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import time
 
+from hearthline.storage.link_probes import LINK_PROBE_PATH
+
 
 class TcpProxy:
     """Forwards `port` to `target_port`. Each direction of all connections shares `bytes_per_s`."""
@@ -12,7 +14,7 @@ class TcpProxy:
         self.bytes_per_s = None
         self.throttles_downloads = True
         self.cut_after_size = None  # the next connection that sends this many bytes is closed
-        self.received_size = 0  # from clients
+        self.received_size = 0  # from clients, without the periodic requests for link probes
         self.is_forwarding = asyncio.Event()
         self.is_forwarding.set()
         self.exempt_marker = None  # a connection that has sent these bytes is never stalled
@@ -59,7 +61,7 @@ class TcpProxy:
                 await writer.drain()
                 if is_from_client:
                     size += len(chunk)
-                    self.received_size += len(chunk)
+                    self.received_size += 0 if LINK_PROBE_PATH.encode() in chunk else len(chunk)
                     if self.cut_after_size is not None and size >= self.cut_after_size:
                         self.cut_after_size = None
                         return
