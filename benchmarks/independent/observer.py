@@ -143,7 +143,7 @@ class Observer:
         def sign_fields(domain, **fields):
             return intruder.sign_body(domain, self.pool_id, {"round_number": number} | fields)
 
-        report = sign_fields("report/2", task_id=0, subject="0" * 64, values="", token_count=0)
+        report = sign_fields("report/2", task_id=0, input_digest="0" * 64, values="", token_count=0)
         commit = sign_fields(
             "commit/2", commitment="0" * 64, sequence_count=8, declarations_digest="0" * 64
         )
