@@ -20,3 +20,10 @@
   So each distinct character is encoded and decoded once. Decoding every document was not built, because it is a second pass of the tokenizer.
 - **Limit:** Case, whitespace and Unicode form that a tokenizer normalizes are not counted. Of a repeated JSON key, the last value is used, as in other readers.
 - **Tests:** `tests/corpus/test_tokens.py`, and `tests/corpus/test_chat.py` from `test_detection_refuses_to_omit_choices_and_media` on
+- **Cost:** `init` for `tiny`, alternating with release 0.4.0 on three cores of a busy machine:
+
+  | Corpus | 0.4.0 | Now |
+  |---|---|---|
+  | 1 MB of text | 14.2, 12.5, 13.0 s | 15.6, 12.0, 12.3 s |
+  | 100 MB of text | 53.4, 51.6, 46.3 s | 56.9, 52.5, 54.2 s |
+  | 40,000 conversations | 42.1, 37.6 s | 43.1, 40.9 s |
