@@ -62,7 +62,7 @@ async def run_storage(pool, context):
     async def log_reveal(request):
         message = await service.read_message(request, Signed[Reveal])
         key, arrival_ms = (message.body.round_number, message.key), heartbeats.read_clock_ms()
-        heartbeats.unlogged_arrivals_ms[key] = arrival_ms
+        heartbeats.planner.reveal_arrivals_ms[key] = arrival_ms
         try:
             outcome = await context.check_reveal(message)
             if not (outcome.receipt or outcome.refusal):
@@ -70,7 +70,7 @@ async def run_storage(pool, context):
                 entry = replace(world.build_reveal_entry(message, arrival_ms), holders=holders)
                 outcome = await context.append_entry(entry)
         finally:
-            heartbeats.unlogged_arrivals_ms.pop(key, None)
+            heartbeats.planner.reveal_arrivals_ms.pop(key, None)
         outcome.raise_refusal()
         return service.encode_response(outcome.receipt)
 

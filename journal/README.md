@@ -6,6 +6,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 ## Protocol version 5
 
 - [One live protocol version, and frozen earlier ones](frozen-versions.md)
+- [Storage nodes close deadlines with their own reports](window-closing.md)
 
 ## Protocol version 4
 

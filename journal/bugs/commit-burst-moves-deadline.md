@@ -1,4 +1,4 @@
-# A burst of commits moves the commit deadline (partly open)
+# A burst of commits moves the commit deadline
 
 - **Found by:** a tester who did not write the code.
 - **How it showed:** 900 keys each sent their commit to three nodes at send-by, and the deadlines moved by 13-19 s. With equal
@@ -15,3 +15,5 @@
 - **Test:** `tests/storage/test_repeated_commits.py::test_concurrent_commits_with_equal_declarations_share_their_copies`.
   Expected to fail: `tests/storage/test_open_storage_bugs.py::test_slow_copies_of_commits_move_no_deadline`, which delays the
   copies in place of a burst.
+
+Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed), and its tests have moved.

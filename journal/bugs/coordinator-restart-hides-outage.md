@@ -8,3 +8,5 @@
 - **Other options:** Reporting each dropped commit would miss a worker whose commit reached only a minority. Wall clocks can step.
 - **Cost:** Such a restart within the reveal window, or before its confirmation, repeats that window. The header calls it `no_write_quorum`.
 - **Test:** `tests/protocol/test_confirmed_windows.py::test_outage_that_stopped_the_pool_time_leaves_time_to_repeat_a_commit`
+
+Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed), and its tests have moved.

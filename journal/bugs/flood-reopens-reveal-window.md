@@ -31,3 +31,5 @@
 - **Still open:** a silence that begins before the deadline's heartbeat is logged, as in the expected failure. No fix is possible for a flood that
   fills the links by the deadline: the nodes and the log then receive what they would in a cut, in which timely uploads fail and must get time
   to be repeated. A repeated upload cannot prove when it was first tried. Nothing secret is disclosed before the window has ended for good.
+
+Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed), and its tests have moved.

@@ -10,3 +10,5 @@
   (`tests/coordinator/test_storage_probes.py`), so a failed disk also delays one round by 20 s.
 - **Test:** `tests/protocol/test_confirmed_windows.py::test_seal_waits_the_drain_timeout_for_a_silent_node`; the
   remaining loss: `tests/storage/test_outages.py::test_sender_is_told_of_a_reveal_that_died_with_its_node_after_send_by`
+
+Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed), and its tests have moved.

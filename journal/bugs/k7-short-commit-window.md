@@ -12,3 +12,5 @@
   `tests/protocol/test_confirmed_windows.py::test_commit_counts_after_a_storage_outage_that_began_at_the_deadline`,
   `test_consecutive_log_gaps_extend_the_commit_window_only_once`,
   `tests/worker/test_timing.py::test_commit_is_due_by_the_send_by_time`
+
+Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed), and its tests have moved.

@@ -17,5 +17,5 @@
   buffer and gives it their time. On loopback, with bodies of 1 kB to 2.2 MB, the body's last byte had its own time in 40 of 40 trials, and
   the later time in 40 of 40 when 24 bytes and a close followed after 100 ms. An earlier byte's time proves nothing about the last one.
   Counting an unread body as timely would pay late reveals.
-- **Test:** `tests/storage/test_short_outages.py::test_late_retry_does_not_replace_a_timely_reveal_that_is_unread`; `test_ingress.py`, `test_heartbeats.py`
+- **Test:** `tests/storage/test_short_outages.py::test_late_retry_does_not_replace_a_timely_reveal_that_is_unread`; `test_ingress.py`, `test_closing.py`
   and `test_bodies.py` beside it; `tests/client/test_timely_transfers.py`

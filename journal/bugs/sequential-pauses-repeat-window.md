@@ -8,3 +8,5 @@
 - **Other option:** Not reporting early pauses. A short gap in the log could then hide the pause of a majority.
 - **Cost:** One field per heartbeat. A pause that begins during a node's probe of its own URL still counts like a restart.
 - **Test:** `tests/protocol/test_confirmed_windows.py::test_only_pauses_that_are_far_apart_do_not_add_up`, `tests/storage/test_fault_reports.py`
+
+Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed), and its tests have moved.

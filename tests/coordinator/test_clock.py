@@ -53,3 +53,13 @@ def test_slew_after_a_long_pause_is_limited(local_time):
     local_time.now_s += 60
     clock.observe_timestamp(250)
     assert clock.get_time_ms() == 59_900
+
+
+@pytest.mark.parametrize(("delay_s", "expected_ms"), [(1, 90_000), (60, 61_000)])
+def test_writer_follows_a_storage_node_only_just_after_an_outage(local_time, delay_s, expected_ms):
+    clock = PoolClock()
+    clock.observe_timestamp(1000)
+    clock.record_outage(0, local_time.now_s)
+    local_time.now_s += delay_s
+    clock.observe_storage_time(90_000)
+    assert clock.create_timestamp() == expected_ms

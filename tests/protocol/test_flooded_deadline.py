@@ -6,13 +6,19 @@ from devtools.simulation import world
 from hearthline.protocol.entries import HeartbeatEntry, StorageStopped
 from tests.support.committees import run_until
 from tests.support.simulation import create_pool
-from tests.support.windows import DEADLINE_MS, NAMES, TICK_MS, open_round, run_until_final
+from tests.support.windows import (
+    DEADLINE_MS,
+    NAMES,
+    TICK_MS,
+    UNREVEALED_WORKER,
+    open_round,
+    run_until_final,
+)
 
-LONG_STALL = pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cut")
 FAULT_MS = DEADLINE_MS + TICK_MS
 
 
-@pytest.mark.parametrize("stall_ms", [4000, pytest.param(8000, marks=LONG_STALL)])
+@pytest.mark.parametrize("stall_ms", [4000, 8000, 60_000])
 def test_stall_that_begins_at_the_reveal_deadline_makes_no_late_reveal_timely(stall_ms):
     pool = create_pool(3)
     pool.start_round(world.build_keys("worker", 2))
@@ -25,17 +31,17 @@ def test_stall_that_begins_at_the_reveal_deadline_makes_no_late_reveal_timely(st
     assert pool.run_until_final().header.deadlines.reveal_deadline_ms == deadline_ms
 
 
-def silence_after_deadline(node_count, duration_ms, sent_ms=FAULT_MS, has_restarted=False):
-    """Script nodes that still hold timely reveals when they fall silent, after `FAULT_MS`."""
+def silence_after_deadline(node_count, duration_ms, start_ms=FAULT_MS, has_restarted=False):
+    """Script nodes that hold a timely reveal, and report an interruption from `start_ms` on."""
     end_ms = FAULT_MS + duration_ms
 
     def build_heartbeat(name, now_ms):
-        if name not in NAMES[:node_count]:
+        if name not in NAMES[:node_count] or now_ms > end_ms:
             return HeartbeatEntry(name, now_ms)
         if now_ms <= FAULT_MS:
-            return HeartbeatEntry(name, min(now_ms, DEADLINE_MS), sent_ms=min(now_ms, sent_ms))
-        if now_ms >= end_ms:
-            return HeartbeatEntry(name, now_ms, has_restarted and now_ms == end_ms)
+            return HeartbeatEntry(name, now_ms, pending_keys=(UNREVEALED_WORKER,))
+        if now_ms == end_ms:
+            return HeartbeatEntry(name, now_ms, has_restarted, interruptions=((start_ms, end_ms),))
 
     return build_heartbeat
 
@@ -55,7 +61,7 @@ def test_log_outage_that_begins_after_the_deadline_moves_nothing():
 @pytest.mark.parametrize(
     "heartbeats",
     [
-        pytest.param(silence_after_deadline(9, 8000, sent_ms=DEADLINE_MS), id="delayed-heartbeat"),
+        pytest.param(silence_after_deadline(9, 8000, start_ms=DEADLINE_MS), id="earlier-start"),
         pytest.param(silence_after_deadline(9, 64_000, has_restarted=True), id="restart"),
         pytest.param(silence_after_deadline(6, 10**9), id="lost-majority"),
     ],
@@ -73,8 +79,8 @@ def test_minority_that_returns_from_a_long_silence_confirms_no_deadline():
     assert run_until_final(open_round(), build_heartbeat).header.extension_ms > 64_000
 
 
-def test_majority_that_stops_after_the_deadline_repeats_the_window_at_once():
-    heartbeats = silence_after_deadline(9, 8000)
+def test_majority_that_stops_after_the_deadline_repeats_the_window():
+    heartbeats = silence_after_deadline(9, 8000, has_restarted=True)
 
     def build_entry(name, now_ms):
         return heartbeats(name, now_ms) or StorageStopped(name)

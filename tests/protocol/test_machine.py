@@ -135,8 +135,10 @@ def test_status_names_a_write_quorum_that_is_lost_after_the_seal(machine, reveal
 def test_window_stays_open_without_a_storage_write_quorum(machine, reveal):
     advance_time(machine, 100_000, live_nodes=world.STORAGE_NODES[:1])
     status = machine.get_status()
-    assert status.reveal_deadline_ms > status.now_ms
     assert "write quorum" in status.waiting_for
+    restarts = [entries.HeartbeatEntry(node.name, 0, True) for node in world.STORAGE_NODES[1:]]
+    machine.apply_batch(entries.Batch(100_000, restarts))
+    assert isinstance(apply_entry(machine, replace(reveal, arrival_ms=100_000)), Receipt)
 
 
 def test_no_round_opens_without_unused_held_out_batches():

@@ -19,7 +19,7 @@ from hearthline.protocol.committees.entries import (
     SumEntry,
 )
 from hearthline.protocol.committees.leaves import Leaf
-from hearthline.protocol.entries import RevealEntry, StorageStopped
+from hearthline.protocol.entries import HeartbeatEntry, RevealEntry, StorageStopped
 from hearthline.scheduler.hedging import BackupPlanner
 from tests.support.committees import (
     finish_round,
@@ -225,7 +225,10 @@ def test_window_that_reopens_after_its_last_wave_discloses_nothing_and_scores_ne
     pool.start_round(WORKERS[:60])
     machine, deadline_ms = pool.machine, pool.machine.get_status().reveal_deadline_ms
     for name in pool._drain_ms:
-        pool._drain_ms[name] += 22_000  # beyond `drain_timeout_ms`
+        pool._drain_ms[name] += 22_000
+    run_until(pool, lambda: machine.time_ms > deadline_ms + 20_000)
+    for name in pool._drain_ms:
+        pool.propose_entry(HeartbeatEntry(name, 0, has_lost_uploads=True))
     run_until(pool, lambda: machine.get_status().reveal_deadline_ms > deadline_ms)
     assert not machine.committees.attempt.waves.open_update_count
     assert (machine.get_disclosed_batches().step, machine.get_status().mean) == (None, None)
@@ -238,7 +241,7 @@ def test_window_that_reopens_after_its_last_wave_discloses_nothing_and_scores_ne
 
 def test_wave_closes_after_a_task_timeout_although_a_minority_still_drains():
     pool = create_preview_pool()
-    pool.start_round(WORKERS)
+    pool.start_round(WORKERS, unrevealed=WORKERS[:1])
     pool._drain_ms["storage-0"] += 6000
     timeline_ms = finish_round(pool).diagnostics.timeline_ms
     assert timeline_ms["wave_closed"] < timeline_ms["reveal_deadline"] + 3500

@@ -30,7 +30,7 @@ def add_reports(progress, count, clock_ms):
 def test_a_wave_closes_whenever_the_draining_nodes_have_fallen_to_a_fifth():
     timing = Timing(straggler_ms=1000)
     pool = SimulatedPool(20, build_parameters(), timing=timing, storage_node_count=50)
-    pool.start_round(WORKERS)
+    pool.start_round(WORKERS, unrevealed=WORKERS[:1])
     machine, deadline_ms = pool.machine, pool.machine.get_status().reveal_deadline_ms
     run_until(pool, lambda: machine.time_ms > deadline_ms)
     waves, draining_counts = machine.committees.attempt.waves, []
@@ -41,7 +41,7 @@ def test_a_wave_closes_whenever_the_draining_nodes_have_fallen_to_a_fifth():
             nodes = machine.pool.storage_health.get_undrained_nodes(deadline_ms)
             draining_counts.append(len(nodes))
     assert draining_counts == [10, 2, 0]
-    assert finish_round(pool).header.reveal_count == len(WORKERS)
+    assert finish_round(pool).header.reveal_count == len(WORKERS) - 1
 
 
 def test_instant_reports_leave_a_small_wave_the_whole_duration_of_its_reference():

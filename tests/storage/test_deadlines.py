@@ -153,17 +153,12 @@ async def test_reveal_is_stamped_without_the_log_and_uploaded_once(proxied_clust
     reader, writer = await cluster.send_prefix(late, len(late.data))
     cluster.processes.resume_node("coordinator-0")
     await timely_upload
-    assert "signature" in await read_raw_response(reader)  # the outage has moved the deadline
-    assert [item.cause for item in (await cluster.finish_round()).extensions] == ["log_outage"]
+    assert (await read_raw_response(reader))["code"] == "reveal_late"
+    assert (await cluster.finish_round()).extensions == ()
     updates = (await cluster.coordinator.get_record(cluster.round_number)).body.updates
-    assert {item.commit.key for item in updates if item.reveal} == {
-        timely.reveal.key,
-        late.reveal.key,
-    }
-    arrivals_ms = {update.commit.key: update.arrival_ms for update in updates}
-    assert (
-        arrivals_ms[timely.reveal.key] <= status.reveal_deadline_ms < arrivals_ms[late.reveal.key]
-    )
+    (update,) = [item for item in updates if item.reveal]
+    assert update.commit.key == timely.reveal.key
+    assert update.arrival_ms <= status.reveal_deadline_ms
     writer.close()
 
 
@@ -171,6 +166,7 @@ async def test_seal_waits_for_timely_reveals_whose_copies_are_late(proxied_clust
     cluster = proxied_cluster
     submissions = await cluster.open_reveal_window(3, reveal_window_ms=3000)
     for name in cluster.names[1:]:
+        cluster.proxies[name].exempt_marker = b"GET /v1/reveals/0/"  # its probe of its own URL
         cluster.proxies[name].is_forwarding.clear()
     upload = asyncio.ensure_future(cluster.upload_reveals(submissions, cluster.create_client(NODE)))
     assert (await cluster.wait_for_deadline(1000)).phase is Phase.REVEAL

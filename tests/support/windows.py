@@ -5,18 +5,22 @@ from hearthline.protocol.entries import Batch, HeartbeatEntry, SetStorageNodes
 from hearthline.protocol.genesis import StorageNode
 from tests.support.simulation import apply_entry, open_machine
 
-(WORKER,) = world.build_keys("worker", 1)
+WORKER, UNREVEALED_WORKER = world.build_keys("worker", 2)
 NAMES = [f"storage-{index}" for index in range(9)]
 COMMIT_DEADLINE_MS, DEADLINE_MS, FAILOVER_MS = 10_000, 22_000, 5000
 TICK_MS = 250
 
 
 def open_round(commit_window_ms=COMMIT_DEADLINE_MS, **overrides):
-    """Open a round without commits, which is final as soon as it is sealed."""
+    """Open a round with one commit. Without its reveal, the round is final once it is sealed."""
     machine = open_machine(
-        commit_window_ms=commit_window_ms, reference_workers=(WORKER,), **overrides
+        commit_window_ms=commit_window_ms,
+        reference_workers=(WORKER, UNREVEALED_WORKER),
+        **overrides,
     )
     apply_entry(machine, SetStorageNodes(tuple(StorageNode(name, "http://a") for name in NAMES)))
+    commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), UNREVEALED_WORKER)
+    apply_entry(machine, commit)
     return machine
 
 
@@ -33,12 +37,17 @@ def run_until_final(machine, build_heartbeat=HeartbeatEntry, gaps_ms=None):
             assert record.body.opening.deadlines.reveal_deadline_ms == DEADLINE_MS
             assert header.deadlines.reveal_deadline_ms == DEADLINE_MS + header.extension_ms
             return record
-        assert now_ms < 300_000
+        assert now_ms < 1_000_000
 
 
 def silence_nodes(start_times_ms, duration_ms=10**9):
+    """Script nodes that report their pause when it has ended."""
+
     def build_heartbeat(name, now_ms):
-        is_silent = name in start_times_ms and 0 < now_ms - start_times_ms[name] < duration_ms
-        return None if is_silent else HeartbeatEntry(name, now_ms)
+        start_ms = start_times_ms.get(name, now_ms)
+        if 0 < now_ms - start_ms < duration_ms:
+            return None
+        pauses = ((start_ms, start_ms + duration_ms),) if now_ms > start_ms else ()
+        return HeartbeatEntry(name, now_ms, interruptions=pauses)
 
     return build_heartbeat

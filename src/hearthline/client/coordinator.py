@@ -61,6 +61,7 @@ class Outcome(msgspec.Struct, frozen=True):
     receipt: Signed[Receipt] | None = None
     refusal: Refusal | None = None
     time_ms: int | None = None  # the log's timestamp of an entry, other than a single upload
+    log_time_ms: tuple[int, int] | None = None  # at the answer: the pool time, and the log's uptime
 
     def raise_refusal(self) -> None:
         """Raise `refusal`, if it is set."""

@@ -4,7 +4,7 @@ import math
 import time
 from collections import deque
 
-from hearthline.timing import LOG_TIMEOUT_S
+from hearthline.timing import LOG_CYCLE_S, LOG_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 SLEW_RATE = 0.05  # share of real time by which a clock that is ahead of the writer's slows down
 MAX_SLEW_MS = 100  # per batch, since the first one after a pause is as old as the pause
@@ -20,6 +20,7 @@ class PoolClock:
         self.is_synchronized = False
         self._observed_ms = time.monotonic() * 1000
         self._offset_ms = -self._observed_ms
+        self._storage_offset_ms = -math.inf
         self._own_timestamps_ms: deque[int] = deque(maxlen=MAX_APPENDS_IN_FLIGHT)
         self._barrier_index, self._barrier_ms = 0, self._observed_ms  # after the latest outage
 
@@ -28,14 +29,25 @@ class PoolClock:
         return int(time.monotonic() * 1000 + self._offset_ms)
 
     def create_timestamp(self) -> int:
-        """Return the pool time for a batch that this coordinator appends."""
+        """Return the pool time for a batch that this coordinator appends.
+
+        It follows the storage nodes only just after an outage, since one's clock may be faulty.
+        """
+        is_resuming = time.monotonic() < self._barrier_ms / 1000 + REQUEST_TIMEOUT_S
+        if is_resuming and self._storage_offset_ms > self._offset_ms + 1000 * LOG_CYCLE_S:
+            self._offset_ms = self._storage_offset_ms
+        self._storage_offset_ms = -math.inf
         self._own_timestamps_ms.append(self.get_time_ms())
         return self._own_timestamps_ms[-1]
 
     def record_outage(self, barrier_index: int, barrier_time: float) -> None:
         """Note that a barrier, started at `barrier_time`, ended an outage at `barrier_index`."""
         self._barrier_index, self._barrier_ms = barrier_index, barrier_time * 1000
-        self.is_synchronized = False
+        self.is_synchronized, self._storage_offset_ms = False, -math.inf
+
+    def observe_storage_time(self, time_ms: int) -> None:
+        """Note a storage node's clock, which has run on even if all coordinators were down."""
+        self._storage_offset_ms = max(self._storage_offset_ms, time_ms - time.monotonic() * 1000)
 
     def compute_max_age_ms(self, applied_index: int) -> float:
         """Return the greatest possible age of a batch whose writer had applied `applied_index`."""

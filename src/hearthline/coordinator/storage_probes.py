@@ -1,16 +1,15 @@
-"""Asks storage nodes what their heartbeats do not tell: whether they crashed, or lost the model.
+"""Asks storage nodes what their heartbeats do not tell: whether they are gone, or lost the model.
 
-The seal waits for a silent node, which may hold timely reveals. Those of a process that has exited
-are gone, so the writer logs that fact and spares the round the wait.
+The kernel of a paused or busy node still accepts connections and timely reveals, so the seal waits
+for that node. For one that accepts none, the writer logs that fact and spares the round the wait.
 """
 
 import asyncio
-import errno
-import random
 from contextlib import suppress
 from http import HTTPStatus
 
 import aiohttp
+from yarl import URL
 
 from hearthline.client.wire import POOL_HEADER
 from hearthline.coordinator.components import Coordinator
@@ -20,43 +19,56 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.placement import Placement
 from hearthline.protocol.records import Phase
+from hearthline.timing import STALL_TIMEOUT_S
 
 PROBE_TIMEOUT = aiohttp.ClientTimeout(total=2 * PROBE_INTERVAL_S)
-MAX_CONCURRENT_PROBES = 8  # all nodes look silent when the coordinators are overloaded
+MAX_CONCURRENT_PROBES = 8  # over HTTP; all nodes look silent when the coordinators are overloaded
+CONNECTION_ATTEMPT_COUNT = 2  # one packet may be lost, or this process may have stalled
 
 
 async def probe_silent_nodes(coordinator: Coordinator) -> None:
-    """As the writer, probe the nodes that are about to count as down, until cancelled."""
-    replica = coordinator.replica
-    while True:
-        await asyncio.sleep(PROBE_INTERVAL_S)
-        if replica.writer != coordinator.name or replica.get_status().phase is not Phase.REVEAL:
-            continue
-        pool, timeout_ms = replica.machine.pool, replica.machine.parameters.storage_timeout_ms
-        silent_names = pool.storage_health.get_down_nodes(timeout_ms // 2)
-        nodes = [
-            node
-            for node in pool.storage_nodes
-            if node.name in silent_names and pool.storage_health.nodes[node.name].heartbeat_ms
-        ]
-        nodes = random.sample(nodes, min(len(nodes), MAX_CONCURRENT_PROBES))
-        await asyncio.gather(*(_probe_node(coordinator, node) for node in nodes))
+    """As the writer, probe the nodes that have missed a heartbeat, until cancelled."""
+    replica, http_slots = coordinator.replica, asyncio.Semaphore(MAX_CONCURRENT_PROBES)
+    probes: dict[str, asyncio.Task[None]] = {}
+
+    async def probe_node(node: StorageNode) -> None:
+        if await has_node_stopped(coordinator.peers.session, node.url, http_slots):
+            with suppress(HearthlineError):
+                await coordinator.writer.propose_entries([StorageStopped(node.name)])
+
+    async with asyncio.TaskGroup() as tasks:
+        while True:
+            await asyncio.sleep(PROBE_INTERVAL_S)
+            if replica.writer != coordinator.name or replica.get_status().phase is not Phase.REVEAL:
+                continue
+            pool, timeout_ms = replica.machine.pool, replica.machine.parameters.storage_timeout_ms
+            probes = {name: probe for name, probe in probes.items() if not probe.done()}
+            names = set(pool.storage_health.get_down_nodes(timeout_ms // 3)) - probes.keys()
+            for node in pool.storage_nodes:
+                if node.name in names and not pool.storage_health.nodes[node.name].is_stopped:
+                    probes[node.name] = tasks.create_task(probe_node(node))
 
 
-async def _probe_node(coordinator: Coordinator, node: StorageNode) -> None:
-    url = f"{node.url.rstrip('/')}/healthz"
-    with suppress(aiohttp.ClientError, OSError, HearthlineError):
-        try:
-            async with coordinator.peers.session.get(url, timeout=PROBE_TIMEOUT) as response:
-                # A proxy cannot reach the node. One that reports a hung disk itself may recover.
-                has_stopped = (
-                    response.status >= HTTPStatus.INTERNAL_SERVER_ERROR
-                    and POOL_HEADER not in response.headers
-                )
-        except aiohttp.ClientConnectorError as error:
-            has_stopped = error.errno == errno.ECONNREFUSED
-        if has_stopped:
-            await coordinator.writer.propose_entries([StorageStopped(node.name)])
+async def has_node_stopped(
+    session: aiohttp.ClientSession, url: str, http_slots: asyncio.Semaphore
+) -> bool:
+    """Return whether the port of `url` accepts no connection, or its proxy reaches no node."""
+    for _ in range(CONNECTION_ATTEMPT_COUNT):
+        with suppress(OSError):
+            async with asyncio.timeout(STALL_TIMEOUT_S):  # without TLS, which needs the process
+                _, writer = await asyncio.open_connection(URL(url).host, URL(url).port)
+            writer.close()
+            break
+    else:
+        return True
+    if not http_slots.locked():
+        with suppress(aiohttp.ClientError, OSError):
+            request = session.get(f"{url.rstrip('/')}/healthz", timeout=PROBE_TIMEOUT)
+            async with http_slots, request as response:
+                # A node that reports a hung disk itself may recover.
+                is_error = response.status >= HTTPStatus.INTERNAL_SERVER_ERROR
+                return is_error and POOL_HEADER not in response.headers
+    return False
 
 
 async def is_blob_lost(coordinator: Coordinator, blob: BlobRef) -> bool:

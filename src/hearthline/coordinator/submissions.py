@@ -262,7 +262,9 @@ class SubmissionHandler:
         answer = None if outcome is None else self._sign_answer(outcome)
         if isinstance(answer, Refusal):
             return SignedOutcome(None, answer, time_ms)
-        return SignedOutcome(answer, None, time_ms)
+        pool = self._replica.machine.pool
+        log_time_ms = None if time_ms is None else (pool.time_ms, pool.storage_health.uptime_ms)
+        return SignedOutcome(answer, None, time_ms, log_time_ms)
 
 
 def _raise_refusal(outcome: Outcome) -> None:

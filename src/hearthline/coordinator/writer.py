@@ -38,7 +38,7 @@ from hearthline.coordinator.timing import (
     MIN_BATCH_INTERVAL_S,
     PIPELINED_BATCH_INTERVAL_S,
 )
-from hearthline.protocol.entries import Entry
+from hearthline.protocol.entries import Entry, HeartbeatEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.protocol.version import PROTOCOL_VERSION
@@ -111,6 +111,11 @@ class Writer:
             raise RefusedError(
                 ErrorCode.TOO_LARGE, f"the entries exceed the limit of {MAX_PROPOSAL_SIZE} bytes"
             )
+        if proposal.entries and isinstance(heartbeat := proposal.entries[0], HeartbeatEntry):
+            status = self._replica.get_status()
+            if status.phase is Phase.REVEAL:  # reveals have arrived while the pool time stood still
+                time_ms = min(heartbeat.sent_ms, status.reveal_deadline_ms + 1)
+                self._replica.clock.observe_storage_time(time_ms)
         if proposal.id not in self._forwarded:
             if not self._queued:
                 self._wake_appender()

@@ -14,6 +14,8 @@ from hearthline.protocol.records import ModelBuildInputs
 
 MAX_REASON_LENGTH = 500
 
+Interval = tuple[Count, Count]  # the first and the last pool time
+
 
 class ReservationEntry(LogEntry, frozen=True):
     """The ticket of a key that has no established slot."""
@@ -55,14 +57,19 @@ class ModelEntry(LogEntry, frozen=True):
 
 
 class HeartbeatEntry(LogEntry, frozen=True):
-    """Storage node `node` is up and has logged every reveal that arrived before `drained_ms`."""
+    """Storage node `node` is up. With `drained_ms` past a deadline, it *closes* that deadline.
+
+    The node has logged every message that arrived before `drained_ms`, except `pending_keys`.
+    """
 
     node: str
     drained_ms: Count
-    has_lost_uploads: bool = False  # since its last logged heartbeat: a restart or a failed write
+    has_lost_uploads: bool = False  # since its last acknowledged heartbeat: a restart or disk fault
     round_number: Count = 0  # the latest that the node has seen or stores blobs of
-    sent_ms: Count = 0  # in pool time, but at most the deadline while timely bytes are unread
-    was_only_paused: bool = False  # the sole cause of `has_lost_uploads`; partial uploads remain
+    pending_keys: tuple[PublicKey, ...] = ()  # of complete, timely reveals
+    interruptions: tuple[Interval, ...] = ()  # in which it could not receive; until acknowledged
+    acknowledged_ms: Count | None = None  # the pool time of its last acknowledged heartbeat
+    sent_ms: Count = 0  # by its clock, which runs on while no coordinator does
 
 
 class SlowLinksEntry(LogEntry, frozen=True):
@@ -73,7 +80,7 @@ class SlowLinksEntry(LogEntry, frozen=True):
 
 
 class StorageStopped(LogEntry, frozen=True):
-    """A coordinator found that storage node `node` no longer runs, so it will log no reveal."""
+    """A coordinator found that the port of storage node `node` accepts no connection."""
 
     node: str
 

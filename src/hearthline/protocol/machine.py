@@ -323,8 +323,9 @@ class StateMachine:
                     "coordinators have lost their log; run `hearthline pool restore`",
                 )
             case entries.HeartbeatEntry():
-                max_lead_ms = self.parameters.storage_timeout_ms // 2
-                self.pool.storage_health.process_heartbeat(entry, self.time_ms, max_lead_ms)
+                if self._round is not None:
+                    self._round.windows.process_heartbeat(entry, self.time_ms)
+                self.pool.storage_health.process_heartbeat(entry, self.time_ms)
             case entries.SlowLinksEntry():
                 self.pool.slow_links.process_report(entry, self.time_ms)
             case entries.StorageStopped():

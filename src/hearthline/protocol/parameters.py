@@ -20,7 +20,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     commit_window_ms: Annotated[int, describe_setting("Time to train and commit.")] = 420_000
     reveal_window_ms: Annotated[int, describe_setting("Time to upload reveals.")] = 120_000
     drain_timeout_ms: Annotated[
-        int, describe_setting("Wait for a silent storage node; each logged reveal restarts it.")
+        int, describe_setting("Wait for a stalled storage node; each logged reveal restarts it.")
     ] = 20_000
     outage_threshold_ms: Annotated[
         int, describe_setting("A longer gap in the log is a fault, not the silence of other nodes.")
@@ -30,7 +30,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     ] = 3_000
     failover_ms: Annotated[
         int,
-        describe_setting("Time from send-by to the deadline; a longer fault is an outage."),
+        describe_setting("Time from send-by to the deadline, in which a message can be repeated."),
     ] = 5_000
     grace_ms: Annotated[int, describe_setting("Grace period for each silent seat of a leaf.")] = 300
     task_timeout_ms: Annotated[

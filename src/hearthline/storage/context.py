@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Callable, Coroutine, Hashable
+from collections.abc import Callable, Coroutine
 from typing import Any, NamedTuple, TypeVar
 
 from hearthline.client.concurrency import Notifier
@@ -12,7 +12,7 @@ from hearthline.client.storage import StorageClient
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.crypto import PublicKey, Seed, Signed, is_signature_valid
-from hearthline.protocol.entries import RevealEntry, StorageEntry
+from hearthline.protocol.entries import StorageEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Commit, Reveal
@@ -58,7 +58,6 @@ class NodeContext:
         self.means: dict[int, BlobRef] = {}  # of the latest round with one, even after it is final
         self.build_lock = asyncio.Lock()  # held while the node builds a model
         self.is_build_awaited = False  # the node is to log or to hold the model that it builds
-        self.sent_reveals: dict[Hashable, RevealEntry] = {}  # without an outcome; by round and key
         self.unrevealed_commits: dict[PublicKey, Commit] = {}  # logged through this node
         self._keys: StorageKeys | None = None
         self._seeds: dict[int, RoundSeeds] = {}  # of the open round, once its commits are closed
@@ -136,14 +135,7 @@ class NodeContext:
 
     async def append_entry(self, entry: StorageEntry) -> Outcome:
         """Return the outcome of `entry`, however long the coordinators are unavailable."""
-        if not isinstance(entry, RevealEntry):
-            return (await self.coordinator.append_entries([entry]))[0]
-        key = (entry.message.body.round_number, entry.message.key)
-        self.sent_reveals[key] = entry
-        try:
-            return (await self.coordinator.append_entries([entry]))[0]
-        finally:
-            self.sent_reveals.pop(key, None)
+        return (await self.coordinator.append_entries([entry]))[0]
 
     async def wait_for_seeds(self, round_number: int) -> RoundSeeds:
         """Return the seeds of a round whose commits a coordinator has already closed."""

@@ -189,22 +189,28 @@ class HomeService:
     ) -> BlobRef | Outcome:
         """Return the durable `declarations`, or the outcome that `message` got while it was queued.
 
-        A long queue counts as an outage: the node may be too busy to accept timely connections.
+        A long queue interrupts the node: it may be too busy to accept timely connections.
         """
         key = (message.body.round_number, compute_digest(declarations))
         is_queued = self._write_slots.locked()
         with self._heartbeats.track_operation():
-            async with self._write_slots:
-                if is_queued:  # its sender may have repeated it on another node
-                    outcome = await self._check_commit(message, arrival_ms)
-                    if outcome.receipt or outcome.refusal:
-                        return outcome
-                # Equal declarations share one write, since writes of one digest run in sequence.
-                if (write := self._writes.get(key)) is None:
-                    write = self._context.start_task(self._store_declarations(key[0], declarations))
-                    write.add_done_callback(lambda _: self._writes.pop(key))
-                    self._writes[key] = write
-                return await asyncio.shield(write)
+            await self._write_slots.acquire()
+        try:
+            if is_queued:  # its sender may have repeated it on another node
+                outcome = await self._check_commit(message, arrival_ms)
+                if outcome.receipt or outcome.refusal:
+                    return outcome
+            # Equal declarations share one write, since writes of one digest run in sequence.
+            if (write := self._writes.get(key)) is None:
+                write = self._context.start_task(self._store_declarations(key[0], declarations))
+                write.add_done_callback(lambda _: self._writes.pop(key))
+                self._writes[key] = write
+            return await asyncio.shield(write)
+        except RefusedError:
+            self._heartbeats.planner.record_interruption(arrival_ms)
+            raise
+        finally:
+            self._write_slots.release()
 
     async def _store_declarations(self, round_number: int, declarations: bytes) -> BlobRef:
         store, location = self._context.store, Location(BlobKind.SUM, round_number)

@@ -132,6 +132,7 @@ class Ingress:
         """Add `size` bytes of any body to the observed rate."""
         self._bytes_per_s = self._get_rate() + size / timing.RATE_WINDOW_S
         self._updated_s = time.monotonic()
+        self._heartbeats.planner.record_contact()
 
     async def wait_for_timely_bytes(self, request: web.Request) -> None:
         """If `request` is late, wait for all timely bytes; their request may have no handler."""
@@ -182,8 +183,8 @@ class Ingress:
 
     @contextlib.contextmanager
     def stamp_request(self, request: web.Request) -> Iterator[int]:
-        """Yield the arrival of the complete `request`, and confirm no later deadline meanwhile."""
-        arrivals_ms, key = self._heartbeats.unlogged_arrivals_ms, object()
+        """Yield the arrival of the complete commit, and close no later deadline meanwhile."""
+        arrivals_ms, key = self._heartbeats.planner.commit_arrivals_ms, object()
         arrivals_ms[key] = self.get_arrival_ms(request)
         try:
             yield arrivals_ms[key]

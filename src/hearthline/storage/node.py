@@ -187,11 +187,13 @@ class StorageServer:
             tasks.create_task(self._context.store.disk.monitor_health())
             tasks.create_task(retry_refusals(self._context.follow_status, "follow the status"))
             await self._context.wait_for_status()
+            reachability = ReachabilityMonitor(self._context, self._heartbeats)
             for run_loop in (
                 self._heartbeats.send_heartbeats,
                 self._round_file.record_rounds,
                 self._ingress.advance_read_time,
-                ReachabilityMonitor(self._context, self._heartbeats).probe_own_url,
+                reachability.probe_own_url,
+                reachability.probe_network,
                 self._reveals.drop_sealed_uploads,
                 self._relay.cache_round_blobs,
                 self._warmer.warm_peers,

@@ -18,7 +18,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
-from hearthline.timing import CHECK_INTERVAL_S, STALL_TIMEOUT_S
+from hearthline.timing import CHECK_INTERVAL_S, POLL_INTERVAL_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
 _PROBE_PATH = f"/v1/reveals/0/{'0' * 64}"  # a route that every proxy must forward
 
@@ -35,7 +35,7 @@ async def probe_write_quorum(context: NodeContext) -> None:
     """Refuse unless enough of the other live hosts answer to form a write quorum with this node."""
     while True:
         down_names = context.status.down_storage_nodes
-        probe = asyncio.create_task(_probe_live_peers(context, down_names))
+        probe = asyncio.create_task(_probe_peers(context, down_names, context.write_quorum - 1))
         try:
             while not probe.done() and context.status.down_storage_nodes == down_names:
                 await asyncio.wait([probe], timeout=CHECK_INTERVAL_S)
@@ -45,9 +45,17 @@ async def probe_write_quorum(context: NodeContext) -> None:
             cancel_task(probe)
 
 
-async def _probe_live_peers(context: NodeContext, down_names: Collection[str]) -> None:
+async def probe_remote_peer(context: NodeContext) -> None:
+    """Refuse unless another live host answers: one of another site, if there is any."""
+    sites, down_names = context.peers.placement.sites, set(context.status.down_storage_nodes)
+    near_names = {name for name, site in sites.items() if site == sites.get(context.name)}
+    has_remote_peer = bool(sites.keys() - near_names - down_names)
+    await _probe_peers(context, down_names | near_names if has_remote_peer else down_names, 1)
+
+
+async def _probe_peers(context: NodeContext, excluded_names: Collection[str], count: int) -> None:
     peers = context.peers
-    live_names = [name for name in peers.urls if name not in down_names]
+    live_names = [name for name in peers.urls if name not in excluded_names]
     names = peers.placement.spread_nodes([context.name, *peers.sort_by_distance(live_names)])
     names = [name for name in names if name != context.name]
 
@@ -58,17 +66,17 @@ async def _probe_live_peers(context: NodeContext, down_names: Collection[str]) -
             if error.code is ErrorCode.UNAVAILABLE:  # any other refusal shows a working link
                 raise
 
-    if count := min(context.write_quorum - 1, len(names)):
+    if count := min(count, len(names)):
         policy = FailoverPolicy(STALL_TIMEOUT_S, required_count=count, is_urgent=True)
         operation = FailoverOperation(names, run_attempt, policy, peers.health)
-        await operation.collect_results("a write quorum of storage nodes")
+        await operation.collect_results(f"answers of {count} other storage hosts")
 
 
 class ReachabilityMonitor:
-    """Keeps a node from confirming a deadline before which workers could not reach it.
+    """Detects that workers cannot reach the node before a deadline.
 
-    Behind NAT, a node may never reach its own URL, so this starts with the first HTTP response.
-    A file records that URL for later starts.
+    Behind NAT, a node may never reach its own URL, so that probe starts with the first HTTP
+    response. A file records the URL for later starts.
     """
 
     def __init__(self, context: NodeContext, heartbeats: HeartbeatLogger) -> None:
@@ -93,16 +101,30 @@ class ReachabilityMonitor:
             is_open = context.is_member and context.status.phase in (Phase.COMMIT, Phase.REVEAL)
             if not is_open or remaining_ms > timeout_ms:
                 continue
-            try:
-                with self._heartbeats.track_operation():
-                    await asyncio.wait_for(self._wait_for_response(), timeout_ms / 1000)
-            except TimeoutError:
-                _logger.warning(
-                    "this node's URL did not answer for %d ms; if only other machines can "
-                    "reach it, delete %s and restart",
-                    timeout_ms,
-                    path,
-                )
+            with self._heartbeats.track_operation():
+                while context.is_member and not await self._is_reachable(timeout_ms):
+                    _logger.warning(
+                        "this node's URL did not answer for %d ms; if only other machines can "
+                        "reach it, delete %s and restart",
+                        timeout_ms,
+                        path,
+                    )
+
+    async def probe_network(self) -> None:
+        """While the log is silent, find out whether the network is too, until cancelled."""
+        planner = self._heartbeats.planner
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if planner.needs_contact and self._context.is_member:
+                with contextlib.suppress(RefusedError, TimeoutError):
+                    await asyncio.wait_for(probe_remote_peer(self._context), RESEND_TIMEOUT_S)
+                    planner.record_contact()
+
+    async def _is_reachable(self, timeout_ms: int) -> bool:
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(self._wait_for_response(), timeout_ms / 1000)
+            return True
+        return False
 
     async def _wait_for_response(self, accepts_refusal: bool = False) -> None:
         context = self._context

@@ -55,6 +55,7 @@ class RevealReceiver:
         self._context = context
         self._replicator = replicator
         self._heartbeats = heartbeats
+        self._arrivals_ms = heartbeats.planner.reveal_arrivals_ms
         self._ingress = ingress
         self._update_size = 2 * context.genesis.model.value_count
         self._uncopied_count = 0
@@ -74,6 +75,8 @@ class RevealReceiver:
     def get_upload_state(self, round_number: int, worker: PublicKey) -> UploadState:
         """Return how far the reveal of `worker` has come on this node."""
         key = (round_number, worker)
+        if round_number:  # not the node's probe of its own URL
+            self._heartbeats.planner.record_contact()
         upload = self._complete[key][0] if key in self._complete else self._incomplete.get(key)
         has_request = self._request_limit.get_count(key) > 0
         offset = upload.file.size if upload else 0
@@ -135,7 +138,7 @@ class RevealReceiver:
                     self._drop_upload(upload, "the round is sealed; retry for the result")
             for key in self._complete:
                 if _is_sealed(status, key[0]):  # a stalled copy must not delay the next round
-                    self._heartbeats.unlogged_arrivals_ms.pop(key, None)
+                    self._arrivals_ms.pop(key, None)
             await self._context.wait_for_change(status.version)
 
     async def _check_reveal(self, message: Signed[Reveal]) -> Signed[Receipt] | None:
@@ -178,13 +181,15 @@ class RevealReceiver:
                     chunks, offset, reserve_bytes, get_arrival_ms
                 )
         except RefusedError as error:
+            if error.code is ErrorCode.OVERLOADED:  # too many uploads wait for their check
+                self._heartbeats.planner.record_need_for_log()
             if upload.file.has_failed or not error.code.is_retryable:
                 self._drop_upload(upload, error.refusal.message)
             self._keep_for_resumption(upload, precheck)
             raise
         # A pipelined request can resume the upload with bytes that arrived before earlier ones.
         arrival_ms = max(prefix_arrival_ms, get_arrival_ms())
-        self._heartbeats.unlogged_arrivals_ms[upload.key] = arrival_ms
+        self._arrivals_ms[upload.key] = arrival_ms
         upload.finish_stage("body")
         task = self._context.start_task(self._finish_upload(upload, precheck))
         self._complete[upload.key] = (self._incomplete.pop(upload.key), task)
@@ -232,7 +237,7 @@ class RevealReceiver:
         finally:
             upload.file.discard()
             del self._complete[upload.key]
-            self._heartbeats.unlogged_arrivals_ms.pop(upload.key, None)
+            self._arrivals_ms.pop(upload.key, None)
         if receipt is None:
             raise RefusedError(ErrorCode.UNAVAILABLE, "the round is sealed; retry for the result")
         return receipt
@@ -242,7 +247,7 @@ class RevealReceiver:
 
         Until the seal, an outage may have moved the deadline, and another node may log the reveal.
         """
-        context, arrivals_ms = self._context, self._heartbeats.unlogged_arrivals_ms
+        context, arrivals_ms = self._context, self._arrivals_ms
         while not _is_sealed(context.status, upload.message.body.round_number):
             # The clock's upper bound falls when an outage has stopped the pool time.
             arrivals_ms[upload.key] = min(arrivals_ms[upload.key], self._heartbeats.read_clock_ms())
@@ -253,7 +258,7 @@ class RevealReceiver:
 
     async def _log_upload(self, upload: Upload) -> Signed[Receipt] | None:
         context, reveal = self._context, upload.message.body
-        arrival_ms = self._heartbeats.unlogged_arrivals_ms[upload.key]
+        arrival_ms = self._arrivals_ms[upload.key]
         location = self._replicator.get_update_location(reveal.round_number)
         seeds = await context.wait_for_seeds(reveal.round_number)
         blob = await context.store.add_file(upload.file, location)

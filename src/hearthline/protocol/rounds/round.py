@@ -178,7 +178,7 @@ class Round:
                 f"the last byte arrived {arrival_ms - deadlines.reveal_deadline_ms} ms after the "
                 f"reveal deadline of round {self.number}",
             )
-        self.windows.restart_drain_timeout()
+        self.windows.process_reveal(entry.message.key)
         receipt = self.submissions.add_reveal(replace(entry, arrival_ms=arrival_ms))
         index, reveal = receipt.update_index, entry.message.body
         blob, shard = (
@@ -207,9 +207,9 @@ class Round:
             return
         now_ms, committees = self._pool.time_ms, self.committees
         self._record_progress()
-        self.windows.process_heartbeats(now_ms)
+        self.windows.advance_deadline(now_ms)
         self._advance_commit_window()
-        if self.phase is Phase.REVEAL and self.windows.is_seal_due(now_ms):
+        if self.phase is Phase.REVEAL and self.windows.is_seal_due():
             self._seal_reveals()
         elif self.phase is Phase.REVEAL:
             self._advance_drain()
@@ -261,7 +261,7 @@ class Round:
         may_score = is_overdue or self.windows.is_reveal_deadline_final
         if self._pool.time_ms <= deadline_ms or not may_score:
             return
-        draining = set(storage.get_undrained_nodes(deadline_ms)) - self._list_silent_nodes()
+        draining = set(self.windows.list_draining_nodes()) - self._list_silent_nodes()
         parameters, stage = self.opening.parameters, self.committees.reveal_stage
         is_link_bound = has_previews(parameters, self._spec.value_count)
         divisor = PREVIEW_STRAGGLER_DIVISOR if is_link_bound else STRAGGLER_DIVISOR
@@ -313,6 +313,7 @@ class Round:
     def _close_commits(self) -> None:
         shards = self.submissions.shards
         self.submissions.are_commits_closed = True
+        self.windows.expect_reveals(self.submissions.indexes, self._pool.time_ms)
         self.timeline_ms["commit_deadline"] = self.windows.deadlines.commit_deadline_ms
         rules = compute_rules(self._spec, self.opening, len(shards))
         self.challenge = RoundChallenge(derive_challenge_seed(self.seed), rules)

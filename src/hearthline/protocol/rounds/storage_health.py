@@ -6,6 +6,36 @@ import msgspec
 
 from hearthline.protocol.entries import HeartbeatEntry, StorageStopped
 from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.parameters import Parameters
+
+MAX_HEARTBEAT_INTERVAL_MS = 500
+
+
+def compute_heartbeat_interval_ms(parameters: Parameters) -> int:
+    """Return the time between two periodic heartbeats of a node."""
+    return min(MAX_HEARTBEAT_INTERVAL_MS, parameters.storage_timeout_ms // 4)
+
+
+def compute_heartbeat_lag_ms(parameters: Parameters) -> int:
+    """Return the time from a node's last sign of life by which its silence has surely begun."""
+    return 3 * compute_heartbeat_interval_ms(parameters) // 2
+
+
+def compute_connection_timeout_ms(parameters: Parameters) -> int:
+    """Return the heartbeat age from which workers leave a node, well before it counts as down."""
+    return 2 * parameters.storage_timeout_ms // 3
+
+
+def is_heartbeat_current(
+    acknowledged_ms: int | None, deadline_ms: int, logged_ms: int, parameters: Parameters
+) -> bool:
+    """Return whether a heartbeat can report every interruption that began by `deadline_ms`.
+
+    One that a cut has delayed until `logged_ms` does not know of that cut.
+    """
+    if acknowledged_ms is None or acknowledged_ms > deadline_ms:
+        return True
+    return logged_ms - acknowledged_ms <= parameters.storage_timeout_ms // 2
 
 
 class HeartbeatState(msgspec.Struct):
@@ -13,18 +43,17 @@ class HeartbeatState(msgspec.Struct):
 
     heartbeat_age_ms: int = 0  # without gaps in the log
     drained_ms: int = 0
-    heartbeat_ms: int = 0  # the pool time at which it was logged; 0 once the node has stopped
-    lost_upload_count: int = 0  # heartbeats that reported a restart or a failed write
+    heartbeat_ms: int = 0  # the pool time at which it was logged
+    lost_upload_count: int = 0  # heartbeats that reported lost uploads or an interruption
     host: str | msgspec.UnsetType = msgspec.UNSET
-    sent_ms: int = 0  # the latest pool time at which the node sent a logged heartbeat
-    pause_count: int = 0  # the part of `lost_upload_count` that reported only a pause
-    last_loss_ms: int = 0  # when `lost_upload_count` last increased
+    is_stopped: bool = False  # since then, its port has accepted no connection
 
 
 class StorageHealth(msgspec.Struct):
     """Heartbeats of the pool's storage nodes, by name."""
 
     nodes: dict[str, HeartbeatState] = {}
+    uptime_ms: int = 0  # the pool time without gaps in the log
 
     def set_nodes(self, nodes: tuple[StorageNode, ...]) -> None:
         """Track exactly `nodes`."""
@@ -32,33 +61,31 @@ class StorageHealth(msgspec.Struct):
         for node in nodes:
             self.nodes[node.name].host = node.host
 
+    def get_host(self, name: str) -> str:
+        """Return the host of the node `name`."""
+        return self.nodes[name].host or name
+
     def count_hosts(self, names: Iterable[str]) -> int:
         """Return on how many hosts the nodes `names` run."""
-        return len({self.nodes[name].host or name for name in names})
+        return len(set(map(self.get_host, names)))
 
     def add_elapsed_time(self, elapsed_ms: int) -> None:
         """Age every heartbeat by `elapsed_ms`, during which the log accepted entries."""
+        self.uptime_ms += elapsed_ms
         for node in self.nodes.values():
             node.heartbeat_age_ms += elapsed_ms
 
-    def process_heartbeat(self, entry: HeartbeatEntry, now_ms: int, max_lead_ms: int) -> None:
-        """Record a heartbeat; one from a node outside the pool is ignored.
-
-        The pool time stops while no coordinator runs. If the node's clock is over `max_lead_ms`
-        ahead, it has waited out such an outage, in which it gives up commits.
-        """
+    def process_heartbeat(self, entry: HeartbeatEntry, now_ms: int) -> None:
+        """Record a heartbeat; one from a node outside the pool is ignored."""
         if node := self.nodes.get(entry.node):
-            node.heartbeat_age_ms, node.heartbeat_ms = 0, now_ms
+            node.heartbeat_age_ms, node.heartbeat_ms, node.is_stopped = 0, now_ms, False
             node.drained_ms = max(node.drained_ms, min(entry.drained_ms, now_ms))
-            node.sent_ms = max(node.sent_ms, node.drained_ms, min(entry.sent_ms, now_ms))
-            if entry.has_lost_uploads or entry.sent_ms > now_ms + max_lead_ms:
-                node.lost_upload_count, node.last_loss_ms = node.lost_upload_count + 1, now_ms
-            node.pause_count += entry.has_lost_uploads and entry.was_only_paused
+            node.lost_upload_count += entry.has_lost_uploads or bool(entry.interruptions)
 
     def process_stop(self, entry: StorageStopped) -> None:
-        """Record that no seal needs to wait for the node while it is down."""
+        """Record that no seal needs to wait for the node while it is silent."""
         if node := self.nodes.get(entry.node):
-            node.heartbeat_ms = 0
+            node.is_stopped = True
 
     def get_down_nodes(self, timeout_ms: int) -> tuple[str, ...]:
         """Return the nodes whose last heartbeat is older than `timeout_ms`."""
@@ -76,5 +103,5 @@ class StorageHealth(msgspec.Struct):
         return {name for name, node in self.nodes.items() if node.heartbeat_age_ms > limit_ms}
 
     def get_undrained_nodes(self, deadline_ms: int) -> list[str]:
-        """Return the nodes that may hold an unlogged reveal that arrived by `deadline_ms`."""
+        """Return the nodes that have not reported on all messages that arrived by `deadline_ms`."""
         return [name for name, node in self.nodes.items() if node.drained_ms <= deadline_ms]

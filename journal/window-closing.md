@@ -1,0 +1,90 @@
+# Storage nodes close deadlines with their own reports
+
+## The problem
+
+The state machine guessed from the ages of heartbeats whether uploads could arrive. A silent node may be dead, paused, cut off, busy, or
+waiting for the log, and only the first three stop uploads. Each wrong guess had added a case, until the rule had four timeouts for silence and three
+sets of failed nodes. It still [reopened the window](bugs/log-outage-reopens-reveal-window.md) when only the log was down, repeated it for a rolling
+restart, and waited 20 s for a node without power.
+
+## The rule
+
+A node knows what happened to it, so it says so. `storage/closing.py` has no I/O, and produces three facts:
+
+| Fact | From |
+|---|---|
+| Interruptions, as intervals of pool time | Its own clocks: a pause without CPU time, a probe of its URL, the queue of commits, or no contact with anybody. |
+| The closing of a deadline | It has read all bytes that arrived by then. |
+| `pending_keys` | Timely reveals that are not logged. Any node may log them. |
+
+The state machine intersects the intervals. The time at which they leave no quorum is an outage. It still supplies two intervals itself, because
+nobody else can: a restarted node's, and that of a node that is down.
+
+## Options
+
+**What a node reports.**
+
+| Option | Result |
+|---|---|
+| One number at the deadline: the time since its last interruption, of which a majority needs 30 s | Not built. A rolling restart in the last 30 s leaves every node below that. A restart forgets earlier faults, and an outage early in the commit window would cost the training time unseen. |
+| **Intervals, in the next heartbeat** | Only faults that overlap add up. An outage is known when it ends, and not only at the deadline. |
+
+The closing is a heartbeat and no entry of its own, so it cannot overtake the interruptions that qualify it, and is repeated without further code.
+
+**A silent log.** The node must decide whether it was cut off, or the log was down.
+
+| Option | Result |
+|---|---|
+| Always an interruption, as in effect before | The bug. |
+| Never one | A failed switch ends the round without its reveals. |
+| The node connects to the coordinators' ports | Not built. A coordinator on its own host always answers, and silently dropped ones never do. |
+| **Each acknowledgement has the log's uptime, and the node asks a peer meanwhile** | It was interrupted if the log ran without it, or if no peer or worker reached it either. |
+
+The peer is in another site if there is one, since an isolated site's nodes still reach each other. Two cuts remain that look like something else; the
+[bug's file](bugs/log-outage-reopens-reveal-window.md) has them. A late reveal would prove that a node is reachable, but one from inside the same
+cut proves nothing, and an error in that direction loses honest work.
+
+**The seal and a silent node.**
+
+| Option | A node without power | A node that is paused for 13 s, with timely reveals in its sockets |
+|---|---|---|
+| Wait `drain_timeout_ms` | 20 s | all count |
+| Wait 2 s | 2 s | all are lost: [K4](bugs/k4-paused-node-loses-reveals.md) again |
+| **Wait 2 s if its port accepts no TCP connection** | 2 s | all count |
+
+So a paused or overloaded node can still cost one round 20 s, but only while a commitment lacks its reveal. The same holds for a slow node that
+has the only copy of a reveal. The probe has no TLS handshake, which would need the process.
+
+**The bound.** An outage adds its duration. Only the first four of a window also leave time for a retry, so a window is open for at most five times its
+length, and a commit window for 20 s more than its own. Before, each outage left 5 s for commits, without a limit. Ignoring a fifth outage altogether
+was rejected: whoever can cause five could then void a round's rewards, and could still hold the round with one long outage.
+
+**Arrival times from the kernel** stay. Without them, a paused node of `tests/storage/test_receive_buffers.py` or K4 loses every reveal in its sockets.
+
+## Wrong guesses
+
+- That a closing can be trusted whenever it arrives. One that a cut has delayed was written before the node knew of the cut. It now counts only within
+  1.5 s of the node's last acknowledgement, or once a heartbeat after the deadline has been acknowledged. Always waiting for that would add a log cycle to every round.
+- That reveals never need the log. Workers start them when they learn that the commits are closed, so a gap within a second of that close still counts.
+- That the gap between two acknowledgements can be measured on the node's clock. A delayed acknowledgement hides it; the log's times are compared instead.
+- After the fourth outage, a deadline could equal the end of the interruptions, which then covered it for good. A property test found that round, which never ended.
+- That a majority of busy nodes and a minority of failed ones never move a deadline. In 4 of 2,100 simulated rounds they did: busy nodes that are still down when
+  the others have recovered count as interrupted. Without that, a failed node that never reports would hide an outage.
+
+## Expectations that changed
+
+| Scenario | Before | Now |
+|---|---|---|
+| A log gap over `failover_ms`, later in the reveal window | The deadline moves | It stays, and a late reveal is refused |
+| Heartbeats of all nodes are lost for 8 s from the deadline on | The window is repeated | It stays |
+| A majority sends heartbeats, but has not logged its reveals after 20 s | The window is repeated | The round waits |
+| Two minorities restart, or are silent for long, at different times | The window is repeated | It stays |
+| A majority is silent in the reveal window | The deadline moves meanwhile | It moves when they report, to the same time |
+| A majority is lost for good | The window is repeated after 20 s | After 23 s |
+| Several short log gaps after the commits' send-by time | The deadline moves once | It stays; stamped commits are awaited |
+| One commit's copies take 3.5 s | The deadline moves | It stays; a queue of 3 s still counts |
+| A node refuses connections | The seal waits 3 s of silence | 2 s, also if its packets are dropped |
+| Every commitment has its reveal | The seal waits for all nodes | For a quorum |
+
+The fourth row has a cost. An upload that needs most of the window is lost when its node restarts, as after any minority's fault, and a rolling restart now
+does that to all such uploads: [6 of 12](bugs/restart-and-pause-repeat-window.md) in an earlier run with two faults. No rule can both keep the deadline and give them the window again.

@@ -1,0 +1,211 @@
+"""What a node tells the log about deadlines: its interruptions and its unlogged messages.
+
+This has no I/O and no clock, so that a simulation can run it. `heartbeat` supplies both.
+"""
+
+import math
+from collections.abc import Hashable
+from typing import NamedTuple
+
+from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.entries import HeartbeatEntry, Interval
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import Phase
+from hearthline.protocol.rounds.outages import merge_intervals
+from hearthline.protocol.rounds.storage_health import (
+    compute_heartbeat_interval_ms,
+    compute_heartbeat_lag_ms,
+    is_heartbeat_current,
+)
+
+TICK_INTERVAL_MS = 100  # the longest time between two ticks of an idle process
+MAX_PENDING_KEYS = 1024  # in one heartbeat; with more, a node closes the deadline later
+
+_MAX_INTERRUPTIONS = 64  # the latest ones are kept while the log is down
+_MIN_BUSY_CPU_SHARE = 0.1  # a stalled process that used less of one core was paused or starved
+
+
+class Tick(NamedTuple):
+    """One reading of a node's clocks and state."""
+
+    monotonic_ms: float
+    cpu_ms: float
+    pool_ms: int  # 0 until a heartbeat has been acknowledged
+    read_until_ms: float  # bytes that arrived later may still wait in a socket
+    round_number: int
+    phase: Phase
+    deadline_ms: int  # of the commits in their phase, else of the reveals
+    parameters: Parameters
+    can_store: bool = True
+
+
+class Heartbeat(NamedTuple):
+    """An entry to append, and the node's state that its acknowledgement refers to."""
+
+    entry: HeartbeatEntry
+    busy_ms: float
+    loss_count: int
+
+
+class _Moment(NamedTuple):
+    idle_clock_ms: float  # monotonic time without the stalls that the node's own work causes
+    pool_ms: int
+
+
+class _Acknowledgement(NamedTuple):
+    pool_ms: int
+    uptime_ms: int
+    busy_ms: float
+
+
+class HeartbeatPlanner:
+    """Decides when a node sends which heartbeat.
+
+    A node is *interrupted* while uploads cannot reach it. Any client can make it busy, so time
+    that it spends working never counts: a flood could otherwise move a deadline.
+    """
+
+    def __init__(self, name: str, stored_round_number: int = 0) -> None:
+        # Of complete reveals, by round and key, until they are logged or refused.
+        self.reveal_arrivals_ms: dict[tuple[int, PublicKey], int] = {}
+        self.commit_arrivals_ms: dict[Hashable, int] = {}  # likewise, by request
+        self._name = name
+        self._stored_round_number = stored_round_number
+        self._tick: Tick | None = None
+        self._busy_ms = 0.0
+        self._now = self._contact = self._answer = _Moment(math.inf, 0)
+        self._has_contact = self._has_answer = self._needs_log = False
+        self._operations: dict[Hashable, _Moment] = {}
+        self._acknowledgement: _Acknowledgement | None = None
+        self._interruptions: list[Interval] = []  # that no acknowledged heartbeat has reported
+        self._loss_count, self._acknowledged_loss_count = 1, 0  # a restart loses uploads
+        self._sent_ms = -math.inf
+        self._sent_closing: Hashable = None
+
+    @property
+    def needs_contact(self) -> bool:
+        """Whether the node should ask its peers if it is still connected to a network."""
+        if self._tick is None:
+            return False
+        silence_ms = self._now.idle_clock_ms - self._contact.idle_clock_ms
+        return silence_ms > compute_heartbeat_lag_ms(self._tick.parameters)
+
+    def record_contact(self) -> None:
+        """Note that bytes from a worker or a peer have arrived."""
+        self._has_contact = True
+
+    def record_need_for_log(self) -> None:
+        """Note that the node refuses reveals until the log answers."""
+        self._needs_log = True
+
+    def record_interruption(self, start_ms: int) -> None:
+        """Note that workers could not use the node from the pool time `start_ms` until now."""
+        self._add_interruption(start_ms, self._now.pool_ms)
+
+    def start_operation(self, key: Hashable) -> None:
+        """Note the start of an operation that interrupts the node if it does not finish soon."""
+        self._operations[key] = self._now
+
+    def finish_operation(self, key: Hashable) -> None:
+        """Note the end of the operation `key`."""
+        del self._operations[key]
+
+    def process_tick(self, tick: Tick) -> Heartbeat | None:
+        """Return the heartbeat that is due, if any. Call this at least every `TICK_INTERVAL_MS`."""
+        self._advance_clock(tick)
+        if not tick.can_store:
+            self._loss_count += 1
+            return None
+        drained_ms, pending_keys = self._find_unlogged_messages(tick)
+        acknowledged_ms = self._acknowledgement.pool_ms if self._acknowledgement else 0
+        closing = None
+        if tick.phase in (Phase.COMMIT, Phase.REVEAL) and drained_ms > tick.deadline_ms:
+            closing = (tick.deadline_ms, bool(pending_keys))
+        interval_ms = compute_heartbeat_interval_ms(tick.parameters)
+        is_due = tick.monotonic_ms - self._sent_ms >= interval_ms
+        if not is_due and closing in (None, self._sent_closing):
+            return None
+        self._sent_ms, self._sent_closing = tick.monotonic_ms, closing
+        entry = HeartbeatEntry(
+            self._name,
+            drained_ms,
+            self._loss_count > self._acknowledged_loss_count,
+            max(tick.round_number, self._stored_round_number),
+            pending_keys,
+            tuple(self._interruptions),
+            acknowledged_ms,
+            tick.pool_ms,
+        )
+        return Heartbeat(entry, self._busy_ms, self._loss_count)
+
+    def process_acknowledgement(self, heartbeat: Heartbeat, pool_ms: int, uptime_ms: int) -> None:
+        """Note that `heartbeat` is logged, and that the log had `uptime_ms` at time `pool_ms`."""
+        assert self._tick is not None
+        self._has_contact = self._has_answer = True
+        self._acknowledged_loss_count = max(self._acknowledged_loss_count, heartbeat.loss_count)
+        reported = heartbeat.entry.interruptions
+        self._interruptions = [item for item in self._interruptions if item not in reported]
+        previous, parameters = self._acknowledgement, self._tick.parameters
+        if previous and pool_ms < previous.pool_ms:
+            return
+        self._acknowledgement = _Acknowledgement(pool_ms, uptime_ms, heartbeat.busy_ms)
+        if previous is None:
+            return
+        known_ms = heartbeat.entry.acknowledged_ms
+        if not is_heartbeat_current(known_ms, self._tick.deadline_ms, pool_ms, parameters):
+            self._sent_closing = None
+        # If the log ran without this node, the node may have been cut off together with its peers.
+        missed_ms = uptime_ms - previous.uptime_ms
+        had_log_gap = missed_ms < pool_ms - previous.pool_ms
+        timeout_ms = parameters.storage_timeout_ms + had_log_gap * parameters.failover_ms
+        if missed_ms - (self._busy_ms - previous.busy_ms) > timeout_ms:
+            self._add_interruption(previous.pool_ms + compute_heartbeat_lag_ms(parameters), pool_ms)
+
+    def _advance_clock(self, tick: Tick) -> None:
+        """Record every wait that has lasted too long as an interruption until now."""
+        previous_tick, self._tick, previous = self._tick or tick, tick, self._now
+        elapsed_ms = tick.monotonic_ms - previous_tick.monotonic_ms
+        if tick.cpu_ms - previous_tick.cpu_ms > _MIN_BUSY_CPU_SHARE * elapsed_ms:
+            self._busy_ms += max(0, elapsed_ms - 2 * TICK_INTERVAL_MS)
+        self._now = now = _Moment(tick.monotonic_ms - self._busy_ms, tick.pool_ms)
+        parameters, timeout_ms = tick.parameters, tick.parameters.storage_timeout_ms
+        # Near the deadline, no time is left to make up for a short fault.
+        is_urgent = now.pool_ms > tick.deadline_ms - timeout_ms // 2
+        short_timeout_ms = timeout_ms // 2 if is_urgent else timeout_ms
+        lag_ms = compute_heartbeat_lag_ms(parameters)
+        contact_timeout_ms = short_timeout_ms + compute_heartbeat_interval_ms(parameters)
+        waits = [
+            (previous, previous.pool_ms, short_timeout_ms),
+            (self._contact, self._contact.pool_ms + lag_ms, contact_timeout_ms),
+            *((start, start.pool_ms, timeout_ms) for start in self._list_oldest_operation()),
+        ]
+        if self._needs_log or tick.phase is Phase.COMMIT:
+            start_ms = min(self._answer.pool_ms + lag_ms, tick.deadline_ms)
+            waits.append((self._answer, start_ms, timeout_ms + parameters.failover_ms))
+        for start, start_ms, limit_ms in waits:
+            if start.pool_ms and now.idle_clock_ms - start.idle_clock_ms > limit_ms:
+                self._add_interruption(start_ms, now.pool_ms)
+        if self._has_contact:
+            self._contact, self._has_contact = now, False
+        if self._has_answer:
+            self._answer, self._has_answer, self._needs_log = now, False, False
+
+    def _list_oldest_operation(self) -> list[_Moment]:
+        return [next(iter(self._operations.values()))] if self._operations else []
+
+    def _add_interruption(self, start_ms: int, end_ms: int) -> None:
+        intervals = merge_intervals([*self._interruptions, (min(start_ms, end_ms), end_ms)])
+        self._interruptions = intervals[-_MAX_INTERRUPTIONS:]
+
+    def _find_unlogged_messages(self, tick: Tick) -> tuple[int, tuple[PublicKey, ...]]:
+        """Return the `drained_ms` and the `pending_keys` of a heartbeat."""
+        times_ms = [tick.pool_ms, tick.read_until_ms, *self.commit_arrivals_ms.values()]
+        for start in self._list_oldest_operation():  # it may still become an interruption
+            duration_ms = self._now.idle_clock_ms - start.idle_clock_ms
+            times_ms += [start.pool_ms] * (duration_ms <= tick.parameters.storage_timeout_ms)
+        arrivals_ms, pending_keys = self.reveal_arrivals_ms, []
+        if tick.phase is Phase.REVEAL and min(times_ms) > tick.deadline_ms:
+            pending_keys = [key for key, ms in arrivals_ms.items() if ms <= tick.deadline_ms]
+        listed_keys = set(pending_keys if len(pending_keys) <= MAX_PENDING_KEYS else ())
+        times_ms += [time_ms for key, time_ms in arrivals_ms.items() if key not in listed_keys]
+        return max(0, int(min(times_ms))), tuple(sorted(key for _, key in listed_keys))

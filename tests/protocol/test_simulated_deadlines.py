@@ -1,0 +1,154 @@
+"""What workers see of deadlines, with the storage nodes' own logic under simulated faults."""
+
+import random
+
+import pytest
+
+from devtools.simulation.deadlines import LOG, Fault, WindowSimulation, draw_faults, list_node_names
+from hearthline.protocol.rounds.outages import merge_intervals
+from hearthline.protocol.rounds.windows import MAX_RETRY_PERIODS
+from tests.support.simulation import fit_parameters
+
+WINDOW_MS, FAILOVER_MS = 20_000, 5000
+DEADLINE_MS = 2 * WINDOW_MS
+PARAMETERS = fit_parameters(4, commit_window_ms=WINDOW_MS, reveal_window_ms=WINDOW_MS)
+LEADS_MS = [(lead_ms, lead_ms) for lead_ms in (9000, 6000, *[FAILOVER_MS] * 4, 3000, 1000, 300)]
+LEADS_MS += [(9000, -1000), (9000, -200), (-1000, 9000)]
+NAMES = list_node_names(9)
+
+
+def run_round(faults, node_count=9, seed=0, parameters=PARAMETERS):
+    """Return the result, in which every message that was sent by send-by is acknowledged."""
+    result = WindowSimulation(parameters, node_count, faults, LEADS_MS, seed).run_until_seal()
+    for key, commit in result.commits.items():
+        if commit.lead_ms >= FAILOVER_MS:
+            reveal = result.reveals[key]
+            assert commit.is_acknowledged
+            assert reveal.is_acknowledged or reveal.lead_ms < FAILOVER_MS
+    assert result.status.reveal_count == sum(r.is_acknowledged for r in result.reveals.values())
+    return result
+
+
+def count_late_receipts(result):
+    messages = [*result.commits.values(), *result.reveals.values()]
+    return sum(message.is_acknowledged for message in messages if message.lead_ms < 0)
+
+
+def count_lost_reveals(result):
+    reveals = [result.reveals[key] for key, commit in result.commits.items() if commit.lead_ms > 0]
+    return sum(not reveal.is_acknowledged for reveal in reveals if reveal.lead_ms > 0)
+
+
+@pytest.mark.parametrize("lead_ms", [15_000, 2000, 500])
+@pytest.mark.parametrize(
+    ("action", "targets"),
+    [("kill", [LOG]), ("busy", NAMES), ("busy", [LOG, *NAMES])],
+    ids=["log-outage", "flood", "both"],
+)
+def test_fault_that_stops_no_upload_leaves_late_reveals_late(action, targets, lead_ms):
+    start_ms = DEADLINE_MS - lead_ms
+    result = run_round([Fault(action, name, start_ms, start_ms + 30_000) for name in targets])
+    assert (result.status.extension_ms, count_late_receipts(result)) == (0, 0)
+    assert count_lost_reveals(result) == 0
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cut from workers")
+def test_cut_between_all_storage_and_a_running_log_leaves_late_reveals_late():
+    span_ms = (DEADLINE_MS - 2000, DEADLINE_MS + 15_000)
+    assert not count_late_receipts(run_round([Fault("log_cut", name, *span_ms) for name in NAMES]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a log outage")
+def test_cut_between_all_storage_and_the_workers_during_a_log_outage_loses_no_reveal():
+    span_ms = (DEADLINE_MS - 7000, DEADLINE_MS + 15_000)
+    run_round([Fault("cut", name, *span_ms) for name in (LOG, *NAMES)])
+
+
+@pytest.mark.parametrize("has_log", [False, True])
+@pytest.mark.parametrize("action", ["kill", "pause", "drop", "proxy", "disk", "cut"])
+def test_outage_of_a_majority_loses_no_reveal(action, has_log):
+    faults = [Fault(action, name, DEADLINE_MS - 1500, DEADLINE_MS + 15_000) for name in NAMES[2:]]
+    faults += [Fault("kill", LOG, DEADLINE_MS - 1500, DEADLINE_MS + 2000)] * (not has_log)
+    assert count_lost_reveals(run_round(faults)) == 0
+
+
+def test_outage_of_the_whole_network_loses_no_reveal():
+    span_ms = (DEADLINE_MS - 1500, DEADLINE_MS + 15_000)
+    faults = [Fault("drop", name, *span_ms) for name in (LOG, *NAMES)]
+    assert count_lost_reveals(run_round(faults)) == 0
+
+
+@pytest.mark.parametrize("first_ms", [2000, 12_000, 22_000, 29_000, 33_000, 38_000])
+def test_rolling_restart_of_all_servers_moves_no_deadline(first_ms):
+    faults = []
+    for index, name in enumerate(list_node_names(3)):
+        start_ms = first_ms + 3300 * index
+        faults += [
+            Fault("kill", name, start_ms, start_ms + 3000),
+            Fault("kill", LOG, start_ms, start_ms + 1200),  # each is the leader in its turn
+        ]
+    result = run_round(faults, node_count=3)
+    assert (result.status.extension_ms, count_late_receipts(result)) == (0, 0)
+
+
+@pytest.mark.parametrize(
+    ("first_fault", "second_fault", "is_repeated"),
+    [
+        pytest.param(("kill", 15, 2), ("pause", 25, 4), False, id="short-pause"),
+        pytest.param(("kill", 15, 8), ("pause", 30, 9), False, id="longer-faults"),
+        pytest.param(("pause", 15, 9), ("kill", 30, 8), False, id="pause-first"),
+        pytest.param(("pause", 9, 20), ("kill", 40, 2), False, id="pause-over-commit-deadline"),
+        pytest.param(("pause", 15, 4), ("pause", 25, 4), False, id="two-pauses"),
+        pytest.param(("kill", 15, 1), ("kill", 25, 1), False, id="two-restarts"),
+        pytest.param(("kill", 15, 2), ("pause", 25, 16), False, id="long-pause"),
+        pytest.param(("kill", 15, 2), ("cut", 25, 16), False, id="long-cut"),
+        pytest.param(("pause", 15, 16), ("pause", 40, 16), False, id="two-long-pauses"),
+        pytest.param(("kill", 15, 2), ("pause", 80, 4), False, id="pause-near-send-by"),
+        pytest.param(("kill", 15, 2), ("pause", 88, 4), False, id="pause-over-deadline"),
+        pytest.param(("pause", 15, 4), ("pause", 16, 4), True, id="overlapping-pauses"),
+        pytest.param(("pause", 15, 9), ("kill", 20, 1), True, id="overlap"),
+        pytest.param(("cut", 9, 30), ("kill", 20, 1), True, id="restart-during-old-cut"),
+    ],
+)
+def test_faults_of_two_minorities_add_up_only_if_they_overlap(
+    first_fault, second_fault, is_repeated
+):
+    """Each fault is (action, start_s, duration_s) of three nodes. The window is from 10 to 90 s."""
+    faults = [
+        Fault(action, name, 1000 * start_s, 1000 * (start_s + duration_s))
+        for (action, start_s, duration_s), names in [
+            (first_fault, NAMES[:3]),
+            (second_fault, NAMES[3:6]),
+        ]
+        for name in names
+    ]
+    parameters = fit_parameters(4, commit_window_ms=10_000, reveal_window_ms=80_000)
+    assert bool(run_round(faults, parameters=parameters).status.extension_ms) is is_repeated
+
+
+@pytest.mark.parametrize("lead_ms", [2000, 0])
+@pytest.mark.parametrize("action", ["kill", "drop", "cut"])
+def test_seal_waits_about_two_seconds_for_a_lost_site(action, lead_ms):
+    result = run_round([Fault(action, name, DEADLINE_MS - lead_ms, 10**9) for name in NAMES[:3]])
+    assert result.status.now_ms - DEADLINE_MS <= 2200
+
+
+def check_random_faults(seed):
+    rng = random.Random(seed)
+    names = list_node_names(node_count := rng.choice([1, 3, 3, 4, 5, 9]))
+    minority_count = rng.randint(0, (node_count - 1) // 2)
+    count = rng.choice([0, minority_count, rng.randint(0, node_count), node_count])
+    targets = rng.sample(names, count) + [LOG] * (rng.random() < 0.5)
+    deadline_ms = rng.choice([WINDOW_MS, DEADLINE_MS, DEADLINE_MS])
+    faults = draw_faults(rng, targets, deadline_ms)
+    result = run_round(faults, node_count, seed)
+    fault_ms = sum(end - start for start, end in merge_intervals(item[2:] for item in faults))
+    assert result.status.extension_ms <= fault_ms + MAX_RETRY_PERIODS * (WINDOW_MS + FAILOVER_MS)
+    stopped_count = sum(item.target != LOG and item.action != "busy" for item in faults)
+    if (2 * count < node_count or not stopped_count) and deadline_ms == DEADLINE_MS:
+        assert (result.status.extension_ms, count_late_receipts(result)) == (0, 0)
+
+
+@pytest.mark.parametrize("seed", range(60))
+def test_random_faults_lose_no_early_message_and_move_deadlines_only_in_an_outage(seed):
+    check_random_faults(seed)

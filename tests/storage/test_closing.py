@@ -1,0 +1,95 @@
+"""What a node reports about a deadline, under scripted clocks."""
+
+import pytest
+
+from hearthline.protocol.records import Phase
+from hearthline.storage.closing import MAX_PENDING_KEYS
+from tests.support.scripted_node import ScriptedNode
+
+DEADLINE_MS = 100_000
+
+
+def is_deadline_affected(node):
+    """Return whether the next heartbeats report an interruption that began by the deadline."""
+    entries = [node.acknowledge_heartbeat() for _ in range(2)]
+    assert node.acknowledge_heartbeat().interruptions == ()
+    return any(start_ms <= DEADLINE_MS for entry in entries for start_ms, _ in entry.interruptions)
+
+
+@pytest.mark.parametrize(
+    ("offset_ms", "stall_ms", "cpu_ms", "is_reported"),
+    [
+        pytest.param(-9000, 4000, 0, True, id="pause-before"),
+        pytest.param(-9000, 2000, 0, False, id="short-pause-before"),
+        pytest.param(-100, 2000, 0, True, id="short-pause-over"),
+        pytest.param(100, 9000, 0, False, id="pause-after"),
+        pytest.param(-100, 9000, 4000, False, id="busy-over"),
+        pytest.param(-9000, 60_000, 60_000, False, id="long-flood"),
+    ],
+)
+def test_only_a_pause_that_begins_by_the_deadline_counts(offset_ms, stall_ms, cpu_ms, is_reported):
+    node = ScriptedNode(DEADLINE_MS + offset_ms, Phase.REVEAL, DEADLINE_MS)
+    node.planner.start_operation("probe")
+    node.stall_process(stall_ms, cpu_ms)
+    node.planner.finish_operation("probe")
+    assert is_deadline_affected(node) is is_reported
+
+
+@pytest.mark.parametrize(
+    ("log_downtime_ms", "has_contact", "needs_log", "is_reported"),
+    [
+        pytest.param(30_000, True, False, False, id="log-outage"),
+        pytest.param(25_000, True, False, False, id="slow-reconnection"),
+        pytest.param(30_000, False, False, True, id="network-outage"),
+        pytest.param(0, True, False, True, id="cut-with-peers"),
+        pytest.param(2000, True, False, True, id="cut-with-failover"),
+        pytest.param(30_000, True, True, True, id="refused-reveals"),
+    ],
+)
+def test_silent_log_interrupts_only_a_node_that_may_not_have_received(
+    log_downtime_ms, has_contact, needs_log, is_reported
+):
+    node = ScriptedNode(DEADLINE_MS - 2000, Phase.REVEAL, DEADLINE_MS)
+    node.stall_process(100)
+    if needs_log:
+        node.planner.record_need_for_log()
+    node.run_until(node.now_ms + 30_000, has_contact)
+    node.log_downtime_ms = log_downtime_ms
+    assert is_deadline_affected(node) is is_reported
+
+
+def test_disk_fault_is_reported_until_it_is_acknowledged():
+    node = ScriptedNode(DEADLINE_MS - 9000, Phase.REVEAL, DEADLINE_MS)
+    node.can_store = False
+    assert node.stall_process(1000) is None
+    node.can_store = True
+    assert node.stall_process(100).entry.has_lost_uploads
+    assert [node.acknowledge_heartbeat().has_lost_uploads for _ in range(2)] == [True, False]
+
+
+def test_closing_waits_for_unread_bytes_and_lists_the_unlogged_timely_reveals():
+    node = ScriptedNode(DEADLINE_MS + 1000, Phase.REVEAL, DEADLINE_MS)
+    node.planner.reveal_arrivals_ms |= {(1, "timely"): DEADLINE_MS, (1, "late"): DEADLINE_MS + 50}
+    node.read_until_ms = DEADLINE_MS
+    assert node.acknowledge_heartbeat().drained_ms == DEADLINE_MS
+    node.read_until_ms = node.now_ms
+    entry = node.stall_process(0).entry  # before the next periodic heartbeat
+    assert (entry.drained_ms, entry.pending_keys) == (DEADLINE_MS + 50, ("timely",))
+
+
+def test_closing_waits_until_its_pending_keys_fit_into_a_heartbeat():
+    node = ScriptedNode(DEADLINE_MS + 1000, Phase.REVEAL, DEADLINE_MS)
+    arrivals_ms = node.planner.reveal_arrivals_ms
+    arrivals_ms |= {(1, str(index)): DEADLINE_MS for index in range(MAX_PENDING_KEYS + 1)}
+    assert node.acknowledge_heartbeat().drained_ms == DEADLINE_MS
+    arrivals_ms.popitem()
+    assert len(node.acknowledge_heartbeat().pending_keys) == MAX_PENDING_KEYS
+
+
+def test_closing_waits_for_a_probe_only_until_that_is_an_interruption():
+    node = ScriptedNode(DEADLINE_MS - 500, Phase.REVEAL, DEADLINE_MS)
+    start_ms = node.now_ms
+    node.planner.start_operation("probe")
+    while (entry := node.acknowledge_heartbeat()).drained_ms <= DEADLINE_MS:
+        assert entry.interruptions == ()
+    assert entry.interruptions == ((start_ms, node.now_ms),)
