@@ -7,6 +7,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 
 - [One live protocol version, and frozen earlier ones](frozen-versions.md)
 - [Storage nodes close deadlines with their own reports](window-closing.md)
+- [A restore from the log's archive](log-archive.md)
 
 ## Protocol version 4
 

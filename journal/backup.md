@@ -1,5 +1,7 @@
 # Restoring without reissuing a round
 
+The [log archive](log-archive.md) has replaced the inference of lost rounds that this entry describes.
+
 **Problem.** Seeds derive from the secret and the round number, and batches are used in order. A pool
 that restarts from an old copy reopens rounds whose committees and batches everyone knows.
 

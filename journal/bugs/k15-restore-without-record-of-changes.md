@@ -14,9 +14,9 @@ parameters allow, of the data that is added next. It takes the last round only f
 Always skipping 65 batches per round was rejected: it does not cover a withdrawal, which jumps to the next
 segment, or an earlier restore, whose skip has no bound in rounds that the backup lacks.
 
-**Still open.** An outdated copy of the file is trusted. It has the same bytes as the current file of a pool
-that was never changed, and the backup is the same too, so no restore can tell them apart.
-`test_restore_with_an_outdated_record_of_changes_reuses_no_batch` is expected to fail.
+**An outdated copy of the file** was still trusted. It has the same bytes as the current file of a pool that was never changed,
+so no restore could tell them apart. Release 0.5.0 deletes the file: the [log archive](../log-archive.md) has the changes, and without it a
+restore assumes the worst. Its test is `test_restore_with_an_outdated_record_of_changes_reuses_no_batch`.
 
 **Cost.** A restore into an empty directory, or of a 0.1.0 backup, needs one more option.
 

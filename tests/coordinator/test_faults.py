@@ -7,7 +7,7 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
-from hearthline.coordinator.restore import rebase_database
+from hearthline.coordinator.restore import HeldOutPolicy, LostHistory, rebase_database
 from hearthline.coordinator.snapshots import compute_trim_index
 from hearthline.protocol.crypto import get_public_key, sign_message
 from hearthline.protocol.entries import RecordSettlement, SetParameters
@@ -158,7 +158,8 @@ async def test_restored_database_skips_rounds_and_reaches_an_empty_peer(replicat
         cluster.processes.kill_node(name)
     path = pool.get_node_directory("coordinator-0") / DATABASE_FILE_NAME
     keys = list(map(get_public_key, cluster.validator_keys))
-    state = rebase_database(pool, path, 9, keep_addresses=False, operator_keys=keys)
+    history = LostHistory(8, held_out_policy=HeldOutPolicy.KEEP, operator_keys=keys)
+    state = rebase_database(pool, path, history)
     assert state.next_round_number == 9
     backup = path.rename(pool.path / "backup")
     for name in cluster.urls:

@@ -5,7 +5,7 @@ import shutil
 import pytest
 
 from hearthline.coordinator.database import DATABASE_FILE_NAME
-from hearthline.coordinator.restore import rebase_database
+from hearthline.coordinator.restore import HeldOutPolicy, LostHistory, rebase_database
 from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.entries import RecordSettlement, SetPaused
 from hearthline.protocol.errors import HearthlineError
@@ -34,7 +34,8 @@ def replace_disk(cluster, name, source):
 
 def restore_pool(cluster, backup, names):
     """Start a new log. Only the coordinators `names` get the database in `backup`."""
-    rebase_database(cluster.pool, backup / DATABASE_FILE_NAME, 12, keep_addresses=True)
+    history = LostHistory(11, keeps_credentials=True, held_out_policy=HeldOutPolicy.KEEP)
+    rebase_database(cluster.pool, backup / DATABASE_FILE_NAME, history)
     for name in cluster.urls:
         replace_disk(cluster, name, backup if name in names else None)
 

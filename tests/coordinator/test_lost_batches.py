@@ -6,7 +6,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
-from hearthline.coordinator.restore import LaterChanges, _compute_batch_usage, build_restore_point
+from hearthline.coordinator.restore import HeldOutPolicy, LostHistory, compute_batch_usage
 from hearthline.protocol.entries import AddData, WithdrawData
 from tests.support.simulation import create_pool
 
@@ -27,13 +27,10 @@ def build_state(*segments):
     return replace(copy.deepcopy(INITIAL_STATE), data=segments, next_round_number=1)
 
 
-def restore_state(backup, next_round_number, changes):
+def restore_state(backup, next_round_number, policy, segments=()):
     state = copy.deepcopy(backup)
-    withdrawn_roots = {item.held_out_root for item in changes.segments if item.is_withdrawn}
-    for index, segment in enumerate(state.data):
-        if segment.held_out_root in withdrawn_roots:
-            state.process_operator_entry(WithdrawData(index))
-    state.batch_usage = _compute_batch_usage(state, None, next_round_number, changes)
+    history = LostHistory(next_round_number - 1, held_out_policy=policy, segments=segments)
+    state.batch_usage = compute_batch_usage(state, 0, next_round_number, history)
     state.next_round_number = next_round_number
     return state
 
@@ -53,7 +50,8 @@ def take_ordered_batches(state, count):
 class History:
     """The states of a pool, and the batches that all of its rounds have disclosed."""
 
-    def __init__(self, rng, has_records):
+    def __init__(self, rng, has_records, policy):
+        self.policy = policy
         self.rng, self.has_records, self.segments = rng, has_records, []
         self.state = build_state(self._build_segment())
         self.state.protocol_version = rng.choice([3, 4])
@@ -62,6 +60,8 @@ class History:
 
     def _build_segment(self):
         counts = self.rng.choice([7, 100, 100, 130, 2000]), self.rng.choice([5, 40, 150])
+        if self.policy is HeldOutPolicy.DISCARD:  # which skips 65 batches per round
+            counts = (counts[0], 300 * counts[1])
         self.segments.append(build_segment(len(self.segments), *counts))
         return self.segments[-1]
 
@@ -86,33 +86,34 @@ class History:
         self.state.process_operator_entry(AddData(segment or self._build_segment()))
 
     def withdraw_data(self):
-        if self.has_records:  # `--keep-held-out` requires that no data was withdrawn
-            index = self.rng.randrange(len(self.state.data))
-            self.state.process_operator_entry(WithdrawData(index))
-            segment = self.state.data[index]
-            self.segments[int(segment.held_out_root, 16)] = segment
+        index = self.rng.randrange(len(self.state.data))
+        self.state.process_operator_entry(WithdrawData(index))
+        segment = self.state.data[index]
+        self.segments[int(segment.held_out_root, 16)] = segment
 
     def upgrade_pool(self):
         self.state.protocol_version = 4
 
     def create_backup(self):
-        self.backups.append([copy.deepcopy(self.state), []])
+        self.backups.append(copy.deepcopy(self.state))
 
     def restore_backup(self):
-        backup, points = self.rng.choice(self.backups)
-        segments = self.segments if self.has_records else backup.data
-        changes = LaterChanges(0, segments, self.has_records, restore_points=points)
-        self.state = restore_state(backup, self.state.next_round_number, changes)
-        for item in self.backups:
-            item[1] = [copy.deepcopy(build_restore_point(self.state, 0))]
+        """`--keep-held-out` requires a backup that no restore has followed."""
+        backup, segments = self.rng.choice(self.backups), self.segments if self.has_records else ()
+        self.state = restore_state(backup, self.state.next_round_number, self.policy, segments)
+        if self.policy is HeldOutPolicy.KEEP:
+            self.backups = [copy.deepcopy(self.state)]
         self.upgrade_pool()  # no round opens before that
 
 
-@pytest.mark.parametrize("has_records", [True, False])
-def test_random_histories_use_no_batch_twice(has_records):
+@pytest.mark.parametrize(
+    ("has_records", "policy"),
+    [(True, HeldOutPolicy.DISCARD), (True, HeldOutPolicy.KEEP), (False, HeldOutPolicy.KEEP)],
+)
+def test_random_histories_use_no_batch_twice(has_records, policy):
     used_count = 0
     for seed in range(400):
-        history = History(random.Random(seed), has_records)
+        history = History(random.Random(seed), has_records, policy)
         weights = {
             history.run_round: 30,
             history.add_data: 6,
@@ -127,15 +128,25 @@ def test_random_histories_use_no_batch_twice(has_records):
     assert used_count > 400 * 100  # the restores left batches for most rounds
 
 
-def test_restore_skips_only_the_share_of_each_segment():
-    segments = [build_segment(index, 1000, 100) for index in range(10)]
-    state = restore_state(build_state(*segments), 101, LaterChanges(0, segments, True))
+@pytest.mark.parametrize(
+    ("policy", "expected_counts"),
+    [
+        (HeldOutPolicy.DISCARD, [350, 350, 350, 350]),
+        (HeldOutPolicy.KEEP, [970, 970, 970, 970]),
+        (HeldOutPolicy.NO_LATER_DATA, [970, 970, 970, 1000]),
+    ],
+)
+def test_each_segment_skips_what_the_lost_rounds_can_have_used(policy, expected_counts):
+    segments = [build_segment(index, 1000, 1000) for index in range(4)]
+    state = restore_state(build_state(*segments[:2]), 11, policy, segments[:3])
     assert state.batches_per_round == 3
-    assert state.count_unused_batches() == [70] * 10
+    for segment in segments[2:]:
+        state.process_operator_entry(AddData(segment))
+    assert state.count_unused_batches() == expected_counts
 
 
-def test_restore_without_records_skips_the_share_of_each_later_segment():
-    state = restore_state(build_state(build_segment(0, 1000, 1000)), 101, LaterChanges())
-    for index in (1, 2):
-        state.process_operator_entry(AddData(build_segment(index, 1000, 1000)))
-    assert state.count_unused_batches() == [700, 850, 900]
+def test_complete_archive_skips_only_the_batches_of_its_open_round():
+    state = build_state(build_segment(0, 1000, 1000))
+    state.batch_usage = compute_batch_usage(state, 3, 2, LostHistory(1, is_complete=True))
+    state.process_operator_entry(AddData(build_segment(1, 1000, 1000)))
+    assert state.count_unused_batches() == [997, 1000]

@@ -8,7 +8,12 @@ import pytest
 from hearthline.client.accounts import change_payout_address, fetch_statement
 from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.peers import Peers
-from hearthline.coordinator.restore import copy_database, rebase_database
+from hearthline.coordinator.restore import (
+    HeldOutPolicy,
+    LostHistory,
+    copy_database,
+    rebase_database,
+)
 from hearthline.operations.connection import connect_operator
 from hearthline.operations.settlement import settle_vested_rewards
 from hearthline.pool.settlement_files import get_settlement_path
@@ -43,7 +48,8 @@ async def back_up_database(cluster, path):
 def restore_database(cluster, path, lost_number, keep_addresses):
     pool = cluster.pool
     keys = list(map(get_public_key, cluster.validator_keys))
-    rebase_database(pool, path, lost_number + 1, keep_addresses, operator_keys=keys)
+    history = LostHistory(lost_number, keeps_credentials=keep_addresses, operator_keys=keys)
+    rebase_database(pool, path, history._replace(held_out_policy=HeldOutPolicy.KEEP))
     for name in cluster.urls:
         cluster.processes.kill_node(name)
         shutil.rmtree(pool.get_node_directory(name))

@@ -1,11 +1,8 @@
 import shutil
 
 import pytest
-from msgspec.structs import replace
 
 from hearthline.local.pool import LocalPool
-from hearthline.operations.backup import read_manifest, write_manifest
-from hearthline.operations.restore import compute_round_bound
 from hearthline.pool.config import build_local_config, write_config
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
@@ -47,7 +44,10 @@ def test_total_loss_is_restored_on_three_coordinators_without_reissuing_a_round(
 
     write_config(tmp_path / "new" / "pool.toml", build_local_config(3, 1, pool.config.parameters))
     command = ("pool", "restore", tmp_path / "new", backup_path, "--keep-held-out")
-    next_round = invoke_json(*command)["next_round_number"]
+    with pytest.raises(HearthlineError, match="pass --last-opened-round"):
+        invoke_json(*command)
+    option = f"--last-opened-round={lost.header.round_number}"
+    next_round = invoke_json(*command, option)["next_round_number"]
     assert next_round > lost.header.round_number
     pool = PoolDirectory(tmp_path / "new")
     with LocalPool(pool) as nodes:
@@ -108,25 +108,21 @@ def test_restore_of_an_old_backup_does_not_use_up_the_held_out_data(tmp_path):
     with LocalPool(pool) as nodes:
         nodes.start_servers()
         call_pool(pool, lambda connection: connection.coordinator.get_header(1, wait=True))
-        invoke_json("pool", "backup", pool.path, backup_path)
-        manifest = replace(read_manifest(backup_path), unix_time_ms=0)
-        write_manifest(backup_path, manifest)
+        manifest = invoke_json("pool", "backup", pool.path, backup_path)
         last_round = run_round(pool).header.round_number
+        round_count = invoke_json("pool", "forecast", pool.path)["remaining_round_count"]
         nodes.kill_node("coordinator-0")
-        result = invoke_json("pool", "restore", tmp_path / "new", backup_path, "--keep-held-out")
-        assert 0 < result["next_round_number"] - last_round <= 3
-        # Lost rounds can have used added data at once, but only they count, not the backup's age.
-        round_batch_count = pool.config.parameters.scoring.gradient_batch_count + 1
-        lost_count = result["next_round_number"] - manifest.final_round_number - 1
-        assert result["future_skip_count"] == lost_count * round_batch_count
+        result = invoke_json("pool", "restore", tmp_path / "new", backup_path)
+        assert result["future_skip_count"] == 0
+        assert 0 < result["next_round_number"] - last_round <= 2
+        assert result["remaining_round_count"] >= round_count - 1 and result["is_complete"]
 
-    write_manifest(backup_path, manifest)
     command = ("pool", "restore", tmp_path / "without-storage", backup_path, "--keep-held-out")
-    with pytest.raises(HearthlineError, match=r"held-out data for 0 of .* --last-opened-round"):
-        invoke_json(*command)
     result = invoke_json(*command, f"--last-opened-round={last_round}")
     assert result["next_round_number"] == last_round + 1
-    lost_count = last_round - manifest.final_round_number
+    # Lost rounds can have used added data at once, but only they count, not the backup's age.
+    round_batch_count = pool.config.parameters.scoring.gradient_batch_count + 1
+    lost_count = last_round - manifest["opened_round_number"]
     assert result["future_skip_count"] == lost_count * round_batch_count
 
 
@@ -147,8 +143,6 @@ def test_restore_refuses_to_lose_data_or_repeat_a_round(tmp_path):
         invoke_json(*command)
     with pytest.raises(HearthlineError, match="not a pool directory"):
         PoolDirectory(backup_path)
-    with pytest.raises(HearthlineError, match="clock is earlier"):
-        compute_round_bound(read_manifest(backup_path), [], now_ms=0)
 
     for _ in range(2):
         shutil.rmtree(node_directory)

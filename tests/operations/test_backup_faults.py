@@ -7,7 +7,6 @@ import subprocess
 import sys
 
 import pytest
-from msgspec.structs import replace
 
 from hearthline.coordinator import restore
 from hearthline.local.pool import LocalPool
@@ -18,7 +17,7 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 from tests.support.liveness import wait_until
-from tests.support.operations import call_pool, invoke_json
+from tests.support.operations import call_pool, destroy_log_archive, invoke_json
 from tests.support.pools import build_test_parameters, create_tiny_pool
 from tests.support.synthetic_pool import HOUR_MS, create_synthetic_pool, start_cluster
 
@@ -99,14 +98,10 @@ def test_storage_node_in_round_1_does_not_bound_the_lost_rounds(tmp_path):
         nodes.start_servers()
         wait_until(lambda: call_pool(pool, has_storage_seen_round))
         invoke_json("pool", "backup", pool.path, path)
-        manifest = backup.read_manifest(path)
-        backup.write_manifest(
-            path, replace(manifest, unix_time_ms=manifest.unix_time_ms - 6 * HOUR_MS)
-        )
         nodes.kill_node("coordinator-0")  # the storage node has seen what an empty one would show
-        assert manifest.opened_round_number == 1
-        result = invoke_json("pool", "restore", tmp_path / "new", path, "--keep-held-out")
-        assert result["next_round_number"] > 7
+        destroy_log_archive(pool)
+        with pytest.raises(HearthlineError, match="pass --last-opened-round"):
+            invoke_json("pool", "restore", tmp_path / "new", path, "--keep-held-out")
 
 
 def test_change_in_a_restored_directory_does_not_make_it_the_original_one(nodes, tmp_path):
@@ -114,11 +109,13 @@ def test_change_in_a_restored_directory_does_not_make_it_the_original_one(nodes,
     nodes.kill_node("coordinator-0")
     command = ("pool", "restore", tmp_path / "new", tmp_path / "backup", "--last-opened-round=999")
     command += ("--keep-held-out",)
+    destroy_log_archive(nodes.pool)
     skip_count = invoke_json(*command)["future_skip_count"]
     with LocalPool(pool := PoolDirectory(tmp_path / "new")) as restored:
         restored.start_coordinator("coordinator-0")
         call_pool(pool, lambda connection: connection.coordinator.get_status())
         invoke_json("pool", "set", pool.path, "round_reward=5")
+    destroy_log_archive(nodes.pool)
     shutil.rmtree(pool.get_node_directory("coordinator-0"))
     assert invoke_json(*command)["future_skip_count"] >= skip_count > 0
 
@@ -144,6 +141,10 @@ def test_restarted_storage_node_does_not_bound_the_lost_rounds(nodes, tmp_path, 
 
     wait_until(lambda: call_pool(pool, has_empty_pool_stalled_or_advanced))
     nodes.kill_node("coordinator-0")
+    if not is_storage_lost:
+        result = invoke_json("pool", "restore", tmp_path / "archived", path)
+        assert result["is_complete"] and result["next_round_number"] > number + 8
+        destroy_log_archive(pool)
     command = ("pool", "restore", tmp_path / "new", path, "--discard-held-out")
     with pytest.raises(HearthlineError, match="pass --last-opened-round"):
         invoke_json(*command)

@@ -1,9 +1,7 @@
 """`pool add-data`, `list-data` and `withdraw-data` on running pools."""
 
 import json
-import re
 import shutil
-import time
 
 import numpy as np
 import pytest
@@ -11,10 +9,9 @@ from msgspec.structs import replace
 
 from hearthline.client.assets import AssetCache
 from hearthline.model.standard_library import list_pool_files
-from hearthline.operations.backup import read_manifest
 from hearthline.operations.connection import PoolClients
 from hearthline.pool.held_out import read_held_out_tokens
-from hearthline.pool.segments import read_segment_records
+from hearthline.pool.segments import mark_segment_withdrawn, read_segment_records
 from hearthline.pool.training_set import map_training_tokens
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.operations.test_final_rounds import list_problems
@@ -22,6 +19,7 @@ from tests.operations.test_restore_sequences import list_batches
 from tests.support.corpus import find_markers, generate_texts, write_json_lines
 from tests.support.operations import (
     call_pool,
+    destroy_log_archive,
     invoke_json,
     run_round,
     run_training_round,
@@ -75,27 +73,45 @@ def test_restore_skips_the_batches_that_later_changes_may_have_disclosed(nodes, 
     invoke_json("pool", "set", pool.path, "gradient_batch_count=1", "commit_window_ms=300")
 
     def restore_pool(path, *options):
+        nodes.kill_node("coordinator-0")
+        destroy_log_archive(pool)
         shutil.rmtree(path / "nodes" / "coordinator-0", ignore_errors=True)
-        return invoke_json("pool", "restore", path, backup_path, *options)
+        option = f"--last-opened-round={backup_round + 1}"
+        return invoke_json("pool", "restore", path, backup_path, option, *options)
 
-    nodes.kill_node("coordinator-0")
-    assert restore_pool(pool.path, f"--last-opened-round={backup_round + 2}")["has_change_records"]
+    assert restore_pool(pool.path)["future_skip_count"] == 65
     nodes.restart_node("coordinator-0")
-    status = call_pool(pool, lambda connection: connection.coordinator.get_status())
-    assert status.remaining_round_count == (segment["held_out_batch_count"] - 2 * 6) // 2
+    counts = call_pool(pool, lambda connection: connection.coordinator.count_unused_batches())
+    assert counts == [0, max(0, segment["held_out_batch_count"] - 65 * (backup_round + 1))]
     assert invoke_json("pool", "list-data", pool.path)[0]["is_withdrawn"]
+    assert 0 < restore_pool(tmp_path / "new", "--keep-held-out")["future_skip_count"] < 65
+    assert restore_pool(tmp_path / "new", "--no-later-data")["future_skip_count"] == 0
 
+
+@pytest.mark.parametrize("has_archive", [False, True])
+@pytest.mark.parametrize("is_marked", [False, True])
+def test_restore_does_not_apply_a_cancelled_withdrawal(
+    nodes, tmp_path, monkeypatch, has_archive, is_marked
+):
+    async def lose_request(*_):
+        raise HearthlineError("cancelled")
+
+    def cancel_withdrawal():
+        with monkeypatch.context() as patch, pytest.raises(HearthlineError, match="cancelled"):
+            patch.setattr(PoolClients, "append_entry", lose_request)
+            invoke_json("pool", "withdraw-data", pool.path, 0)
+
+    pool, forecast = nodes.pool, invoke_json("pool", "forecast", nodes.pool.path)
+    if is_marked:  # as release 0.4.0 left the record, also in its backups
+        mark_segment_withdrawn(pool.path, pool.genesis.data)
+    number = invoke_json("pool", "backup", pool.path, tmp_path / "backup")["final_round_number"]
+    cancel_withdrawal()
     nodes.kill_node("coordinator-0")
-    age_ms = time.time_ns() // 10**6 - read_manifest(backup_path).unix_time_ms
-    with pytest.raises(HearthlineError, match="may have opened") as refusal:
-        restore_pool(pool.path)
-    last_round = int(re.search(r"rounds up to (\d+)", str(refusal.value))[1])
-    assert last_round > age_ms
-    option = f"--last-opened-round={last_round}"
-    assert restore_pool(pool.path, option)["future_skip_count"] == 0  # later data is usable
-    result = restore_pool(tmp_path / "new", option, "--keep-held-out")
-    assert result["future_skip_count"] > 0 and not result["has_change_records"]
-    assert restore_pool(tmp_path / "new", option, "--no-later-data")["future_skip_count"] == 0
+    shutil.rmtree(pool.get_node_directory("coordinator-0"))
+    if not has_archive:
+        destroy_log_archive(pool)
+    command = ("pool", "restore", pool.path, tmp_path / "backup", f"--last-opened-round={number}")
+    assert invoke_json(*command)["remaining_round_count"] == forecast["remaining_round_count"]
 
 
 def test_known_files_are_split_as_before_and_so_add_nothing(nodes):

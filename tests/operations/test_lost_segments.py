@@ -1,4 +1,4 @@
-"""Data that was added after the backup, in a pool that is restored."""
+"""Data that was added after the backup, in a pool that is restored, mostly without its archive."""
 
 import shutil
 
@@ -10,7 +10,7 @@ from hearthline.pool.held_out import read_held_out_tokens
 from hearthline.pool.segments import read_segment_records, write_segment_record
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.support.corpus import generate_texts, write_json_lines
-from tests.support.operations import invoke_json, wait_for_storage
+from tests.support.operations import destroy_log_archive, invoke_json, wait_for_storage
 
 FILES = list_pool_files()
 
@@ -26,6 +26,7 @@ def test_pool_takes_new_data_but_never_holds_out_the_lost_data(nodes, tmp_path, 
             shutil.rmtree(pool.get_node_directory(name))
     for directory in (pool.public_directory, pool.held_out_directory):
         shutil.rmtree(directory)
+    destroy_log_archive(pool)
     invoke_json("pool", "restore", pool.path, tmp_path / "backup", f"--last-opened-round={number}")
     nodes.start_servers()
     wait_for_storage(pool)
@@ -37,10 +38,12 @@ def test_pool_takes_new_data_but_never_holds_out_the_lost_data(nodes, tmp_path, 
     assert len(invoke_json(*command, *FILES[60:100])["segments"]) == 1
 
 
-def restore_pool(nodes, backup_path, *options):
+def restore_pool(nodes, backup_path, *options, has_archive=False):
     for name in ("coordinator-0", "storage-0"):
         nodes.kill_node(name)
     shutil.rmtree(nodes.pool.get_node_directory("coordinator-0"))
+    if not has_archive:
+        destroy_log_archive(nodes.pool)
     result = invoke_json("pool", "restore", nodes.pool.path, backup_path, *options)
     nodes.start_servers()
     wait_for_storage(nodes.pool)
@@ -64,18 +67,6 @@ def test_repeated_changes_after_a_restore_give_the_same_segments(nodes, tmp_path
     invoke_json("pool", "withdraw-data", path, 2)
     segments = invoke_json("pool", "list-data", path)
     assert [segment["is_withdrawn"] for segment in segments] == [False, True, True, False]
-
-
-def test_backup_right_after_a_move_has_change_records(nodes, tmp_path):
-    path = nodes.pool.path
-    number = invoke_json("pool", "backup", path, tmp_path / "first")["final_round_number"]
-    (path / "usage-limits.json").unlink()  # as in a new directory
-    option = f"--last-opened-round={number + 1}"
-    assert not restore_pool(nodes, tmp_path / "first", option, "--keep-held-out")[
-        "has_change_records"
-    ]
-    invoke_json("pool", "backup", path, tmp_path / "second")
-    assert restore_pool(nodes, tmp_path / "second", option)["has_change_records"]
 
 
 def interrupt_addition(nodes, paths):
@@ -131,12 +122,17 @@ def test_backup_omits_subdirectories_of_the_operator(nodes, tmp_path):
 
 
 UNKNOWN_ADDITIONS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no file shows the lost additions"
+    strict=True, raises=AssertionError, reason="neither a file nor the archive shows the additions"
 )
 
 
-@pytest.mark.parametrize("step", [1, pytest.param(-1, marks=UNKNOWN_ADDITIONS)])
-def test_lost_additions_that_are_combined_reuse_no_disclosed_text(nodes, tmp_path, step):
+@pytest.mark.parametrize(
+    ("step", "has_archive"),
+    [(1, False), (-1, True), pytest.param(-1, False, marks=UNKNOWN_ADDITIONS)],
+)
+def test_lost_additions_that_are_combined_reuse_no_disclosed_text(
+    nodes, tmp_path, step, has_archive
+):
     pool, records = nodes.pool, [{"text": text[:62] + "."} for text in generate_texts(30_000)]
     paths = [write_json_lines(tmp_path / f"{index}.jsonl", records[index::2]) for index in (0, 1)]
 
@@ -151,7 +147,7 @@ def test_lost_additions_that_are_combined_reuse_no_disclosed_text(nodes, tmp_pat
     number += invoke_json("pool", "forecast", pool.path)["remaining_round_count"] + 2
     disclosed_rows = add_batches(paths[0])[0]  # by round `number`
     shutil.rmtree(pool.path / "corpus")
-    (pool.path / "usage-limits.json").unlink()
     options = ("--keep-held-out", f"--last-opened-round={number}")
-    skip_count = restore_pool(nodes, tmp_path / "backup", *options)["future_skip_count"]
+    result = restore_pool(nodes, tmp_path / "backup", *options, has_archive=has_archive)
+    skip_count = result["future_skip_count"]
     assert not disclosed_rows & set().union(*add_batches(*paths[::step])[skip_count:])

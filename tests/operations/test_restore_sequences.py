@@ -1,4 +1,6 @@
-"""No sequence of backup, restore, upgrade and settle pays twice or brings back a secret."""
+"""Without a log archive, no sequence of backup, restore, upgrade and settle pays twice or brings
+back a secret.
+"""
 
 import asyncio
 import contextlib
@@ -15,16 +17,15 @@ from hearthline.coordinator.archive import Archive
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
 from hearthline.coordinator.formats import Checkpoint
 from hearthline.coordinator.replication.log import LOG_START
-from hearthline.coordinator.restore import LaterChanges, rebase_database
+from hearthline.coordinator.restore import HeldOutPolicy, LostHistory, rebase_database
 from hearthline.operations import backup
 from hearthline.operations.administration import apply_assignments, register_validator
 from hearthline.operations.connection import connect_operator
-from hearthline.operations.restore import _covers_write_quorums, restore_backup
+from hearthline.operations.restore import RestoreOptions, restore_pool
 from hearthline.operations.settlement import settle_vested_rewards
 from hearthline.operations.storage_tokens import rotate_storage_token
 from hearthline.operations.transfer_checks import PendingAmounts
 from hearthline.operations.upgrade import upgrade_pool
-from hearthline.pool.config import build_local_config
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.segments import (
     SegmentRecord,
@@ -107,7 +108,7 @@ class Operator:
         self.cluster, self.client, self.rng = cluster, cluster.client, rng
         self.records, self.backup_paths = [first_record], []
         self.revoked_tokens, self.refusal_count = set(), 0
-        self.paid_through_round, self.stakes = 0, {}
+        self.paid_through_round, self.stakes, self.seen_round_number = 0, {}, 0
 
     async def run_operation(self, operation, *arguments):
         pool = PoolDirectory(self.cluster.pool.path)
@@ -154,19 +155,22 @@ class Operator:
         await self.run_operation(backup.create_backup, path)
         self.backup_paths.append(path)
 
-    async def restore_backup(self, index=None, is_estimated=True, confirms_stakes=True, **options):
+    async def restore_backup(self, index=None, confirms_stakes=True, **options):
         """Lose the coordinator's disk and the current pool.toml, and restore a backup."""
         pool = self.cluster.pool
         path = self.rng.choice(self.backup_paths) if index is None else self.backup_paths[index]
         if (directory := pool.get_node_directory("coordinator-0")).exists():
             self.stakes = await self.client.get_stakes()
+            number = (await self.client.get_status()).round_number
+            self.seen_round_number = max(self.seen_round_number, number)
             self.cluster.processes.kill_node("coordinator-0")
             shutil.rmtree(directory)
-        pool.config_path.unlink()
-        if index is None:
-            is_estimated = self.rng.random() < 0.5
-        last_round = None if is_estimated else self.records[-1].header.round_number
-        result = await restore_backup(path, pool.path, last_round, **options)
+        pool.config_path.unlink(missing_ok=True)
+        # An operator who is unsure of the last round gives a higher one.
+        last_round = self.records[-1].header.round_number + self.rng.choice([0, 1, 20])
+        options = {"last_opened_round": max(last_round, self.seen_round_number)} | options
+        result = await restore_pool(pool.path, RestoreOptions(path, **options))
+        self.seen_round_number = result.next_round_number
         assert result.next_round_number > self.records[-1].header.round_number
         self.cluster.processes.restart_node("coordinator-0")
         if confirms_stakes:
@@ -282,10 +286,8 @@ async def test_restore_continues_beyond_the_restore_of_an_older_backup(start_ope
     async with start_operator() as operator:
         await operator.run_audits()  # these rounds use no batch, but a restore skips theirs
         await operator.create_backup()
-        manifest = backup.read_manifest(path := operator.backup_paths[0])
-        backup.write_manifest(path, replace(manifest, unix_time_ms=manifest.unix_time_ms - 10**6))
-        for index in (0, 1):
-            await operator.restore_backup(index)
+        for index, options in enumerate([{"last_opened_round": 2000}, {}]):
+            await operator.restore_backup(index, **options)
             await operator.run_round(len(WORKERS))
 
 
@@ -293,10 +295,10 @@ async def test_restore_counts_a_change_after_the_restore_of_an_older_backup(star
     async with start_operator() as operator:
         await operator.run_round()
         await operator.create_backup()
-        await operator.restore_backup(0, is_estimated=False)
+        await operator.restore_backup(0)
         await operator.run_operation(apply_assignments, ["gradient_batch_count=16"])
         await operator.run_round(len(WORKERS))
-        await operator.restore_backup(1, is_estimated=False)
+        await operator.restore_backup(1)
         await operator.run_round(len(WORKERS))
 
 
@@ -392,27 +394,24 @@ async def test_restore_without_the_record_of_changes_reuses_no_batch(start_opera
         pool = operator.cluster.pool
         await operator.cluster.change_parameters(scoring=ScoringConfig(gradient_batch_count=16))
         await operator.run_round(len(WORKERS))
-        (pool.path / "usage-limits.json").unlink()
-        with pytest.raises(HearthlineError, match="no record of changes"):
-            await operator.restore_backup(0, is_estimated=False)
         with pytest.raises(HearthlineError, match="--last-opened-round"):
-            await operator.restore_backup(0, reuse_held_out=False)
-        await operator.restore_backup(0, is_estimated=False, reuse_held_out=False)
-        assert (await operator.client.get_status()).remaining_round_count == 0
+            await operator.restore_backup(0, last_opened_round=None)
+        await operator.restore_backup(0)
+        await operator.client.append_entries([entries.WithdrawData(0)])
         segment = replace(pool.genesis.data, held_out_root="1" * 64)
         await operator.client.append_entries([entries.AddData(segment)])
         await operator.run_round(len(WORKERS))
         assert operator.records[-1].body.score_batches[0] >= (1, 17)  # a lost round may have had it
 
 
-@pytest.mark.xfail(strict=True, reason="it equals the current record of a pool without changes")
 async def test_restore_with_an_outdated_record_of_changes_reuses_no_batch(start_operator):
     async with start_operator() as operator:
-        outdated = (path := operator.cluster.pool.path / "usage-limits.json").read_bytes()
+        path = operator.cluster.pool.path / "usage-limits.json"  # as release 0.4.0 wrote it
+        outdated = b'[{"round_number":1,"commit_window_ms":500,"gradient_batch_count":1}]'
         await operator.cluster.change_parameters(scoring=ScoringConfig(gradient_batch_count=16))
         await operator.run_round(len(WORKERS))
         path.write_bytes(outdated)
-        await operator.restore_backup(0, is_estimated=False)
+        await operator.restore_backup(0)
         await operator.run_round(len(WORKERS))
 
 
@@ -492,15 +491,6 @@ async def test_second_restore_keeps_the_exports_of_lost_rounds(start_operator):
     assert operator.paid_amount == sum(exported_amounts[get_public_key(key)] for key in WORKERS)
 
 
-@pytest.mark.parametrize(("host_count", "is_covered"), [(1, False), (2, True)])
-def test_running_storage_nodes_bound_the_round_by_their_hosts(host_count, is_covered):
-    config = build_local_config(1, 3, PARAMETERS)
-    nodes = [replace(node, host=node.name) for node in config.storage]
-    nodes[0] = replace(nodes[0], url="http://127.0.0.1:1", listen="127.0.0.1:1", process_count=4)
-    names = {process.name for node in nodes[:host_count] for process in node.list_processes()}
-    assert _covers_write_quorums(replace(config, storage=tuple(nodes)), names) == is_covered
-
-
 async def test_refused_assignment_leaves_the_pool_at_its_version(start_operator):
     async with start_operator(version=3) as operator:
         with pytest.raises(HearthlineError, match="has not opened"):
@@ -519,7 +509,7 @@ async def test_restore_does_not_repeat_a_settlement_reported_after_the_backup(st
             await operator.run_operation(settle_vested_rewards, 0, None, interrupt_report)
         await operator.create_backup()
         assert (await operator.run_operation(settle_vested_rewards)).settlement.number == 1
-        await operator.restore_backup(1, keep_addresses=True, confirms_stakes=False)
+        await operator.restore_backup(1, is_planned_move=True, confirms_stakes=False)
         assert (await operator.run_operation(settle_vested_rewards, None, 1)).settlement is None
 
 
@@ -532,11 +522,11 @@ async def test_backup_with_another_settlement_of_a_paid_number_is_refused(start_
         last_round = operator.records[-1].header.round_number
         await operator.client.append_entries([entries.RecordSettlement(1, last_round)])
         await operator.create_backup()
-        await operator.restore_backup(1, keep_addresses=True, confirms_stakes=False)
+        await operator.restore_backup(1, is_planned_move=True, confirms_stakes=False)
         assert (await operator.run_operation(settle_vested_rewards, 0, 0)).is_new
         with pytest.raises(HearthlineError, match="differs from the backup's settlement 1"):
-            await operator.restore_backup(2, keep_addresses=True, confirms_stakes=False)
-        await operator.restore_backup(1, keep_addresses=True, confirms_stakes=False)
+            await operator.restore_backup(2, is_planned_move=True, confirms_stakes=False)
+        await operator.restore_backup(1, is_planned_move=True, confirms_stakes=False)
         assert (await operator.run_operation(settle_vested_rewards, None, 1)).settlement is None
 
 
@@ -547,7 +537,7 @@ async def test_upgrade_after_a_rollback_skips_batches_of_added_segments(tmp_path
     if is_rolled_back:
         (pool.path / "first-upgrade-round").write_text("1\n")
     path = pool.get_node_directory("coordinator-0") / DATABASE_FILE_NAME
-    state = rebase_database(pool, path, 12, True, LaterChanges(is_complete=True))
+    state = rebase_database(pool, path, LostHistory(11, False, True, HeldOutPolicy.NO_LATER_DATA))
     async with start_cluster(pool) as cluster:
         await cluster.client.append_entries([entries.AddData(segment)])
         before = await cluster.client.count_unused_batches()
@@ -555,7 +545,7 @@ async def test_upgrade_after_a_rollback_skips_batches_of_added_segments(tmp_path
             await upgrade_pool(connection, pool)
         after = await cluster.client.count_unused_batches()
     assert state.lost_rounds == ((2, 11),)
-    assert (before[0] - after[0], before[1] - after[1]) == (0, 10 * is_rolled_back)
+    assert (before[0] - after[0], before[1] - after[1]) == (0, 650 * is_rolled_back)
     assert int((pool.path / "first-upgrade-round").read_text()) == (1 if is_rolled_back else 11)
 
 
@@ -563,7 +553,7 @@ async def test_upgrade_after_a_rollback_skips_batches_of_added_segments(tmp_path
 def test_lost_exports_count_at_the_highest_round_reward(tmp_path, factors):
     pool, _ = create_old_pool(tmp_path / "pool", PROTOCOL_VERSION)
     path = pool.get_node_directory("coordinator-0") / DATABASE_FILE_NAME
-    state = rebase_database(pool, path, 12, keep_addresses=False)
+    state = rebase_database(pool, path, LostHistory(11))
     for factor in factors:
         parameters = replace(PARAMETERS, round_reward=int(factor * ROUND_REWARD), total_budget=0)
         assert state.process_operator_entry(entries.SetParameters(parameters)) is None

@@ -9,6 +9,7 @@ from hearthline.pool.config import build_local_config
 from hearthline.protocol import entries
 from hearthline.protocol.errors import RefusedError
 from hearthline.storage.store import BlobKind
+from tests.support.operations import destroy_log_archive
 from tests.support.storage_cluster import PARAMETERS, read_raw_response, run_cluster, wait_until
 
 
@@ -150,7 +151,10 @@ async def test_coordinator_that_lost_its_log_cannot_reissue_a_round(
     for name in names:
         cluster.processes.restart_node(name)
     deposit = entries.RegisterValidator("0" * 64, PARAMETERS.minimum_stake, "deposit")
-    await cluster.coordinator.append_entries([deposit])  # lets round 1 open
+    log_path = cluster.processes.get_log_path("coordinator-0")
+    await wait_until(lambda: "is ahead of the log" in log_path.read_text())
+    destroy_log_archive(cluster.pool)  # which alone keeps round 1 from opening
+    await cluster.coordinator.append_entries([deposit])
     cluster.coordinator.latest_status = None  # a client never returns an older status
     log_path = cluster.processes.get_log_path("storage-0")
     await wait_until(lambda: "the coordinators have lost their log" in log_path.read_text())

@@ -20,8 +20,10 @@ async def test_node_without_a_coordinator_is_unhealthy_but_tells_a_restore_its_r
     await cluster.open_reveal_window()
     cluster.processes.kill_node("coordinator-0")
     await wait_until(is_unhealthy, 40)
-    ((name, report),) = (await restore._probe_nodes(cluster.pool.config)).items()
-    assert (name, report.round_number) == (NODE, cluster.round_number)
+    assert (
+        await restore._fetch_seen_round(cluster.pool.config, cluster.session)
+        == cluster.round_number
+    )
     cluster.processes.restart_node("coordinator-0")
     await cluster.wait_until_healthy(NODE)
 

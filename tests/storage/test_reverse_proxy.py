@@ -17,6 +17,7 @@ from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.pool.config import build_local_config
 from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
 
+BODY_LIMIT_LINE = "client_max_body_size 0;"
 EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "nginx" / "hearthline.conf"
 NGINX = shutil.which("nginx", path=f"{os.environ['PATH']}:/usr/sbin")
 MAIN_CONFIG = """
@@ -57,6 +58,8 @@ async def run_behind_nginx(path, monkeypatch, omitted_line=None):
     config = replace(
         config, coordinators=(coordinator,), storage=(replace(storage, url=f"{url}/storage"),)
     )
+    if omitted_line == BODY_LIMIT_LINE:  # the log archive would meet that limit before any reveal
+        config = replace(config, disable_log_archive=True)
     command = [NGINX, "-p", path, "-e", path / "error.log", "-c", path / "nginx.conf"]
     with subprocess.Popen(command) as process:
         try:
@@ -109,7 +112,7 @@ async def test_storage_node_uses_a_stream_if_the_proxy_passes_it(
 
 
 async def test_default_body_limit_of_the_proxy_is_named_in_the_log(tmp_path, monkeypatch, caplog):
-    async with run_behind_nginx(tmp_path, monkeypatch, "client_max_body_size 0;") as cluster:
+    async with run_behind_nginx(tmp_path, monkeypatch, BODY_LIMIT_LINE) as cluster:
         upload = asyncio.create_task(cluster.upload_reveals(await cluster.open_reveal_window()))
         await wait_until(lambda: "HTTP status 413" in caplog.text)
         assert "client_max_body_size" in caplog.text

@@ -38,3 +38,15 @@ async def run_worker_with_wrong_clock(**options):
     time.time = lambda: start_s + random.uniform(-year_s, year_s)
     time.time_ns = lambda: int(time.time() * 1e9)
     await run_worker(**options)
+
+
+async def run_coordinator_without_archive(pool, name):
+    """Run a coordinator that reaches no storage node's log archive."""
+    from hearthline.client.log_archive import ArchiveClient
+    from hearthline.coordinator.node import run_coordinator
+
+    async def refuse_connection(*_):
+        raise ConnectionRefusedError
+
+    ArchiveClient.list_objects = refuse_connection
+    await run_coordinator(pool, name)

@@ -56,6 +56,12 @@ def wait_for_storage(pool, name="storage-0"):
     wait_until(lambda: call_pool(pool, is_healthy))
 
 
+def destroy_log_archive(pool):
+    """Delete every copy of the archive. A running coordinator would write it again."""
+    for path in pool.path.glob("nodes/*/log-archive/*"):
+        path.unlink()
+
+
 def run_round(pool):
     """Let at least one more round open, pause the pool, and return the last round's record."""
 

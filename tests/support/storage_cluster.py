@@ -149,7 +149,8 @@ async def run_cluster(
 @contextlib.asynccontextmanager
 async def run_proxied_cluster(path, storage_count=3, sites=None, **options):
     """Run storage nodes whose inbound connections pass `cluster.proxies[name]`."""
-    config = build_local_config(1, 2 * storage_count, PARAMETERS)
+    # The tests count and cut the bytes of a proxy, which the log archive would share.
+    config = replace(build_local_config(1, 2 * storage_count, PARAMETERS), disable_log_archive=True)
     async with contextlib.AsyncExitStack() as stack:
         proxies, nodes = {}, []
         for node, spare in zip(config.storage, config.storage[storage_count:], strict=False):

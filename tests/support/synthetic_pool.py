@@ -61,9 +61,8 @@ def create_synthetic_pool(path, coordinator_count=1, storage_count=1, parameters
     genesis = replace(genesis, data=create_segment(path / "held-out", seed=0))
     (path / "genesis.json").write_bytes(world.encode_genesis(genesis))
     write_atomically(path / "secret", SECRET.hex().encode(), 0o600)
-    write_config(
-        path / "pool.toml", build_local_config(coordinator_count, storage_count, parameters)
-    )
+    config = build_local_config(coordinator_count, storage_count, parameters)
+    write_config(path / "pool.toml", replace(config, disable_log_archive=True))
     return PoolDirectory(path)
 
 

@@ -17,6 +17,7 @@ from hearthline.cli import (
     plan,
     pool,
     pool_nodes,
+    restore,
     status,
     up,
     verify,
@@ -69,6 +70,7 @@ app.command("storage")(nodes.start_storage)
 app.command("balances")(payouts.show_balances)
 app.command("settlement")(payouts.export_settlement)
 app.command("settle")(payouts.settle_rewards)
+pool.app.command("restore")(restore.restore_stopped_pool)
 pool.app.command("add-data")(data.add_pool_data)
 pool.app.command("list-data")(data.list_pool_data)
 pool.app.command("withdraw-data")(data.withdraw_pool_data)

@@ -21,6 +21,7 @@ PROTOCOL_HEADER = "Hearthline-Protocol"  # the sender's protocol version, in bot
 POOL_HEADER = "Hearthline-Pool"  # the ID of the pool that answers
 SIGNATURE_HEADER = "Hearthline-Signature"  # of a `FeedRequest`
 CREDENTIAL_HEADER = "Hearthline-Credential"  # a `Signed[FeedRequest]`, which opens a stream
+ARCHIVED_PATH = "/internal/v1/archived"
 STREAM_PATH = "/v1/stream"
 FRAME_SIZE = 2**16  # a `CallFrame` ends with the call that reaches this size
 MAX_CALLS_PER_FRAME = 256

@@ -12,7 +12,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 from msgspec import UNSET, inspect
 
-from hearthline.compat.v4 import ledger, parameters
+from hearthline.compat.v4 import batch_usage, ledger, parameters
 from hearthline.compat.v4 import state as frozen_state
 from hearthline.protocol.machine import VERSIONS_PER_ROUND
 from hearthline.protocol.parameters import Parameters
@@ -27,6 +27,9 @@ _EXCEPTIONS: dict[type, Callable[[Any], dict[str, object]]] = {
         "format_version": UNSET,
         # Above any version that the earlier release has published between two rounds.
         "status_version": state.next_round_number * VERSIONS_PER_ROUND + VERSIONS_PER_ROUND // 2,
+    },
+    batch_usage.BatchUsage: lambda usage: {
+        "lost_batch_count": sum(lost.batch_count for lost in usage.lost_batches)
     },
     # The auditors have signed their reports under the old rules, so the audit starts again.
     ledger.PendingAccount: lambda account: {"progress": UNSET},

@@ -53,6 +53,8 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
         )
         if failure := describe_failure(coordinator):
             errors.append(f"Coordinator {coordinator.name} is unavailable: {failure}.")
+        if failure := coordinator.archiver.failure:
+            errors.append(f"Rounds and commands wait for the log archive: {failure}.")
         if is_model_lost:
             errors.append(
                 "No running storage node has the latest model, so workers cannot start. "

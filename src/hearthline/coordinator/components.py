@@ -8,6 +8,7 @@ from msgspec import Raw
 from hearthline.coordinator.concurrency import TaskCache
 from hearthline.coordinator.heartbeats import HeartbeatTable
 from hearthline.coordinator.held_out_store import HeldOutStore
+from hearthline.coordinator.log_archiver import LogArchiver
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import Replica
@@ -32,8 +33,9 @@ class Coordinator:
         self.replica = replica
         self.peers = peers
         self.reader = LogReader(log, replica, peers)
-        self.writer = Writer(name, log, replica, self.reader, peers)
-        self.submissions = SubmissionHandler(pool, replica, self.reader, self.writer)
+        self.archiver = archiver = LogArchiver(pool, name, replica, self.reader, peers)
+        self.writer = Writer(name, log, replica, self.reader, peers, archiver.get_max_round_number)
+        self.submissions = SubmissionHandler(pool, replica, self.reader, self.writer, archiver)
         self.held_out = HeldOutStore(pool.held_out_directory, pool.genesis.model, peers)
         self.tokens = TokenTable(pool, replica)
         self.stream_counts: Counter[str] = Counter()  # by key or principal

@@ -85,7 +85,7 @@ class Database:
         self.earliest_write_time = 0.0  # of a buffered round; monotonic
         self._changes = Changes()
         self._waiters = Waiters()
-        self._ledger_version = 0
+        self.ledger_version = 0  # the number of ledger changes since the start
         self._durable_ledger_version = 0
         self._write_failure: str | None = None
 
@@ -122,7 +122,7 @@ class Database:
         self._changes.ledger_changes.append(change)
         self._changes.round_count += isinstance(change, ArchivedRound)
         self._changes.is_version_1 &= isinstance(change, AddressChange)
-        self._ledger_version += 1
+        self.ledger_version += 1
         self._waiters.notify_topic("requested")
 
     def add_snapshot_rows(self, snapshot: Snapshot) -> None:
@@ -135,7 +135,7 @@ class Database:
         """Write the buffered changes now. Only for a database without `run_flushes`."""
         changes, self._changes = self._changes, Changes()
         self._writer.call_in_transaction(write_changes, changes)
-        self._durable_ledger_version = self._ledger_version
+        self._durable_ledger_version = self.ledger_version
 
     async def stream_chunks(self, chunks: Iterable[bytes | ChunkQuery]) -> AsyncIterator[bytes]:
         """Yield the content of `chunks`, reading one at a time."""
@@ -161,18 +161,18 @@ class Database:
     async def run_flushes(self) -> None:
         """Write buffered changes until cancelled."""
         while True:
-            if self._durable_ledger_version == self._ledger_version:
+            if self._durable_ledger_version == self.ledger_version:
                 await self._waiters.wait_for_topic("requested", MAINTENANCE_INTERVAL_S)
             if self._changes.round_count:  # its write would take the GIL from the waiting polls
                 await asyncio.sleep(self.earliest_write_time - time.monotonic())
-            changes, self._changes, version = self._changes, Changes(), self._ledger_version
+            changes, self._changes, version = self._changes, Changes(), self.ledger_version
             await self._write_until_durable(changes)
             self.durable_index = max(self.durable_index, changes.last_index)
             self._durable_ledger_version, self._write_failure = version, None
             self._waiters.notify_topic("flushed")
 
     async def _wait_for_flush(self) -> None:
-        version = self._ledger_version
+        version = self.ledger_version
         while self._durable_ledger_version < version:
             if failure := self._describe_write_failure():
                 raise RefusedError(ErrorCode.UNAVAILABLE, failure)

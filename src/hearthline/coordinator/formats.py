@@ -41,6 +41,7 @@ class LogBatch(msgspec.Struct, Generic[ProposalT], frozen=True, kw_only=True):
     # Of the writer's replica, if the record was sent before its predecessor had committed. Such a
     # record is skipped if one after that index has made a round final.
     applied_index: int | msgspec.UnsetType = msgspec.UNSET
+    max_round_number: int | None = None  # as in `Batch`
 
 
 class FrozenBatch(msgspec.Struct, frozen=True, kw_only=True):

@@ -7,7 +7,7 @@ import msgspec
 from aiohttp import web
 
 from hearthline.client.coordinator import Outcome
-from hearthline.client.wire import MAX_ENTRIES_PER_REQUEST, Accepted, WorkerResult
+from hearthline.client.wire import ARCHIVED_PATH, MAX_ENTRIES_PER_REQUEST, Accepted, WorkerResult
 from hearthline.coordinator import round_tables
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
@@ -24,6 +24,7 @@ from hearthline.protocol.entries import (
     Entry,
     HeartbeatEntry,
     OperatorEntry,
+    SetStorageNodes,
     SlowLinksEntry,
     StorageEntry,
 )
@@ -74,7 +75,14 @@ async def append_entries(
 ) -> list[Outcome]:
     """Log entries. A request that repeats an `idempotency_key` only returns the first outcomes."""
     if principal == OPERATOR:
-        return await coordinator.submissions.append_entries(message, parameters.idempotency_key)
+        outcomes = await coordinator.submissions.append_entries(message, parameters.idempotency_key)
+        if any(isinstance(entry, OperatorEntry) for entry in message):
+            try:
+                await coordinator.archiver.wait_for_state()
+            except RefusedError:
+                if not all(map(_moves_storage, message)):
+                    raise
+        return outcomes
     for entry in message:
         is_foreign = isinstance(entry, HeartbeatEntry | SlowLinksEntry) and entry.node != principal
         if is_foreign or not isinstance(entry, StorageEntry):
@@ -83,6 +91,21 @@ async def append_entries(
                 f"the token of {principal} does not allow this {type(entry).__name__}",
             )
     return await coordinator.submissions.append_entries(message, None)
+
+
+def _moves_storage(entry: StorageEntry | OperatorEntry) -> bool:
+    """Return whether `entry` replaces storage nodes, which may be what the archive waits for."""
+    if not isinstance(entry, SetStorageNodes):
+        return False
+    return {node.url for node in entry.nodes} != {node.url for node in entry.previous or ()}
+
+
+@ENDPOINTS.add_endpoint("GET", ARCHIVED_PATH, Accepted)
+async def wait_for_archive(coordinator: Coordinator) -> Accepted:
+    """Wait until the log archive has everything that is logged."""
+    await coordinator.reader.wait_for_barrier()
+    await coordinator.archiver.wait_for_state()
+    return Accepted()
 
 
 @ENDPOINTS.add_endpoint("GET", "/internal/v1/storage-keys", StorageKeys, caller="storage")

@@ -147,6 +147,7 @@ async def get_recorded_settlement(
         await coordinator.reader.wait_for_barrier()
     if not (chunks := await database.run_query(list_document_chunks, name)):
         raise RefusedError(ErrorCode.NOT_FOUND, f"settlement {parameters.number} is not recorded")
+    await coordinator.archiver.wait_for_settlement(parameters.number)  # it may now be paid
     return database.stream_chunks(chunks)
 
 

@@ -150,6 +150,8 @@ async def run_background_tasks(
         tasks.create_task(coordinator.reader.run_barriers())
         tasks.create_task(coordinator.writer.run_appends())
         tasks.create_task(replica.database.run_flushes())
+        tasks.create_task(coordinator.archiver.run_uploads())
+        tasks.create_task(coordinator.archiver.run_repairs())
         tasks.create_task(run_trimming(coordinator.name, log, replica, peers))
         tasks.create_task(coordinator.held_out.run_repairs(lambda: replica.machine.pool.data))
         tasks.create_task(collector.follow_rounds())

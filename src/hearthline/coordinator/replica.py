@@ -289,7 +289,7 @@ class Replica:
         pool = self.machine.pool
         after_round, settlement_count = pool.final_round_number, len(pool.settled_rounds)
         refunds = pool.vesting.refunds.restored_refunds  # a settlement replaces this list
-        result = self.machine.apply_batch(Batch(batch.time_ms, entries))
+        result = self.machine.apply_batch(Batch(batch.time_ms, entries, batch.max_round_number))
         for entry, outcome in zip(entries, result.outcomes, strict=True):
             if outcome is None and isinstance(entry, PayoutAddressEntry):
                 self._store_address(entry, after_round)

@@ -17,6 +17,7 @@ from hearthline.coordinator.addresses import (
     check_address_limits,
 )
 from hearthline.coordinator.concurrency import RateLimiter
+from hearthline.coordinator.log_archiver import LogArchiver
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import AppliedProposal, Replica
 from hearthline.coordinator.writer import Writer
@@ -63,12 +64,18 @@ class SubmissionHandler:
     """The write path. Only a message that would change the state is appended to the log."""
 
     def __init__(
-        self, pool: PoolDirectory, replica: Replica, reader: LogReader, writer: Writer
+        self,
+        pool: PoolDirectory,
+        replica: Replica,
+        reader: LogReader,
+        writer: Writer,
+        archiver: LogArchiver,
     ) -> None:
         self._pool = pool
         self._replica = replica
         self._reader = reader
         self._writer = writer
+        self._archiver = archiver
         self._in_flight: dict[Hashable, asyncio.Future[AppliedProposal]] = {}
         self._proposal_slots = asyncio.Semaphore(MAX_PROPOSED_MESSAGES)
         self.address_checker = StoredAddressChecker()
@@ -110,6 +117,7 @@ class SubmissionHandler:
         if stake is None or (stake.unconfirmed or stake).release_round is None:
             outcome = await self._submit_entry(LeaveEntry(message))
             _raise_refusal(outcome)
+        await self._archiver.wait_for_retirement(message.key)
 
     async def submit_payout_address(self, message: Signed[PayoutAddress]) -> None:
         """Log a payout address, unless it already applies."""
@@ -133,6 +141,7 @@ class SubmissionHandler:
                 f"sequence_number is {message.body.sequence_number}, "
                 f"expected more than {account.address_sequence_number}",
             )
+        await self._archiver.wait_for_addresses()
 
     async def read_account(self, key: str) -> Account:
         """Return the current account of `key`."""

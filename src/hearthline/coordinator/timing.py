@@ -11,5 +11,7 @@ PROBE_INTERVAL_S = 0.4  # of idle barriers, which detect a lost quorum, and of s
 ETCD_TIMEOUT_S = 5.0  # equals etcd's own for a request, to which etcd adds two election timeouts
 DISK_TIMEOUT_S = 5.0  # of one transaction or read, after which the coordinator is unhealthy
 MAINTENANCE_INTERVAL_S = 3.0  # of flushes, trims, repairs and other work that nothing waits for
+ARCHIVE_DELAY_S = 2.0  # after a round's end, in which clients have the storage nodes to themselves
+ARCHIVE_REPAIR_INTERVAL_S = 10.0  # between comparisons of the log archive's copies
 TIMER_MARGIN_S = 0.0015  # uvloop's timers can be this early; waiting for the rest would spin
 VALIDATOR_LAUNCH_TIMEOUT_S = 20.0  # until a new pool's validators have imported torch and connected

@@ -10,7 +10,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Awaitable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from contextlib import ExitStack
 from typing import NamedTuple
 
@@ -65,7 +65,13 @@ class Writer:
     """Gets proposals into the log, and appends the empty batches that advance the pool time."""
 
     def __init__(
-        self, name: str, log: Log, replica: Replica, reader: LogReader, peers: Peers
+        self,
+        name: str,
+        log: Log,
+        replica: Replica,
+        reader: LogReader,
+        peers: Peers,
+        get_max_round_number: Callable[[], int | None] = lambda: None,
     ) -> None:
         self.conflict_count = 0
         self._name = name
@@ -73,6 +79,7 @@ class Writer:
         self._replica = replica
         self._reader = reader
         self._peers = peers
+        self._get_max_round_number = get_max_round_number
         self._id_prefix = secrets.token_urlsafe(9)
         self._id_counter = itertools.count()
         # A proposal stays in `_queued` or `_forwarded` until the replica applies it.
@@ -190,7 +197,8 @@ class Writer:
         """Return the monotonic time at which this coordinator should append."""
         replica = self._replica
         is_urgent = replica.has_unconfirmed_round or self._reader.describe_failure() is not None
-        tick_ms = 0 if is_urgent else replica.machine.get_tick_interval_ms()
+        max_round_number = self._get_max_round_number()
+        tick_ms = 0 if is_urgent else replica.machine.get_tick_interval_ms(max_round_number)
         tick_time = replica.applied_time + tick_ms / 1000
         if self._forward_target is None:
             batch_time = self._append_time + get_batch_interval_s(replica)
@@ -276,6 +284,7 @@ class Writer:
             proposals=[] if replica.has_unconfirmed_round else list(proposals.values()),
             is_confirmation=replica.has_unconfirmed_round,
             applied_index=replica.position.index if appends else msgspec.UNSET,
+            max_round_number=self._get_max_round_number(),
         )
         data, self._append_time = msgspec.json.encode(batch), time.monotonic()
         position = chain_record(previous, data).position

@@ -12,7 +12,7 @@ from msgspec.structs import replace
 from hearthline.client.assets import link_base_directory
 from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.operations.administration import Forecast, fetch_forecast
-from hearthline.operations.connection import PoolClients
+from hearthline.operations.connection import PoolClients, archive_directory
 from hearthline.operations.progress import ProgressReporter
 from hearthline.pool.directory import CHAT_TEMPLATE_FILE, DATA_LOCK_FILE, PoolDirectory
 from hearthline.pool.files import check_stored_file, lock_file
@@ -21,6 +21,7 @@ from hearthline.pool.segments import (
     SegmentRecord,
     WithdrawalStart,
     find_segment_record,
+    get_record_path,
     has_segment_files,
     list_numbered_segments,
     mark_segment_withdrawn,
@@ -97,6 +98,7 @@ async def add_data(
             if record.is_withdrawal_lost and report.duplicate_count
         )
         segments = [await _publish_segment(connection, pool, segment) for segment in segments]
+        await archive_directory(connection, pool)
     forecast = await fetch_forecast(connection)
     return DataAddition(segments, report.document_count, report.duplicate_count, forecast, report)
 
@@ -168,7 +170,8 @@ async def withdraw_data(
         if not segment.is_withdrawn:
             logged_index = logged.index(segment)
             start = await _fetch_withdrawal_start(connection, logged_index)
-            mark_segment_withdrawn(pool.path, segment, start=start)
+            if record := find_segment_record(pool.path, segment):
+                write_segment_record(pool.path, replace(record, withdrawal_start=start))
             await connection.append_entry(WithdrawData(logged_index))
         record = find_segment_record(pool.path, segment)
         if record and record.is_withdrawal_lost:
@@ -176,6 +179,9 @@ async def withdraw_data(
         if record and record.withdrawal_start:
             counts = await _count_withdrawn_batches(connection, segment, record.withdrawal_start)
             mark_segment_withdrawn(pool.path, segment, *counts)
+        elif record and not record.segment.is_withdrawn:
+            mark_segment_withdrawn(pool.path, segment)
+        await archive_directory(connection, pool, get_record_path(pool.path, segment))
     return await fetch_forecast(connection)
 
 
@@ -293,6 +299,8 @@ async def _publish_segment(
     training_path = pool.public_directory / segment.training.digest
     for path in (held_out_path, training_path):
         await asyncio.to_thread(check_stored_file, path)
+    # A restore must know every segment whose text can be public.
+    await archive_directory(connection, pool, get_record_path(pool.path, segment))
     await connection.coordinator.upload_held_out(held_out_path)
     await connection.storage.upload_public_file(training_path)
     segment = replace(segment, row_tree=await _publish_row_tree(connection, pool, segment))

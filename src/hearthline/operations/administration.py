@@ -20,7 +20,6 @@ from hearthline.pool.config_editing import (
     write_token_version,
 )
 from hearthline.pool.directory import PoolDirectory
-from hearthline.pool.usage_limits import build_usage_limit, record_usage_limit
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
@@ -62,7 +61,6 @@ class StorageReport(msgspec.Struct, frozen=True):
     pending_repair_count: int
     is_connected: bool = True
     highest_round_number: int = 0  # on the node's disk
-    instance_id: str = ""  # changes with each restart
 
 
 async def fetch_forecast(connection: PoolClients) -> Forecast:
@@ -158,10 +156,12 @@ async def apply_config(
     changes, storage_entries = await _plan_storage_nodes(connection, config.storage_nodes)
     previous = await connection.coordinator.get_parameters()
     if not is_dry_run:  # the parameters come first, because only the pool can check them
-        await _log_parameters(connection, pool, previous, config.parameters)
+        await _log_parameters(connection, previous, config.parameters)
         for entry in storage_entries:
             await connection.append_entry(entry)
         await write_token_versions(connection, pool)
+        if not changes and previous == config.parameters:
+            await connection.wait_for_archive()
     return changes + list_parameter_changes(previous, config.parameters)
 
 
@@ -172,20 +172,20 @@ async def apply_assignments(
     previous = await connection.coordinator.get_parameters()
     parameters = override_parameters(previous, assignments)
     check_parameters(pool.config_path, assignments)
-    await _log_parameters(connection, pool, previous, parameters)
+    await _log_parameters(connection, previous, parameters)
+    if parameters == previous:
+        await connection.wait_for_archive()
     write_parameters(pool.config_path, assignments)
     return list_parameter_changes(previous, parameters)
 
 
 async def _log_parameters(
-    connection: PoolClients, pool: PoolDirectory, previous: Parameters, parameters: Parameters
+    connection: PoolClients, previous: Parameters, parameters: Parameters
 ) -> None:
     """Replace `previous` by `parameters` from the next round on."""
     if parameters.payout_address_pattern != previous.payout_address_pattern:
         compile_address_pattern(parameters.payout_address_pattern)
     if parameters != previous:
-        round_number = (await connection.coordinator.get_status()).round_number
-        record_usage_limit(pool.path, build_usage_limit(round_number, parameters))
         await connection.append_entry(entries.SetParameters(parameters, previous=previous))
 
 

@@ -13,11 +13,9 @@ import filelock
 import msgspec
 
 from hearthline.client.sessions import create_session
-from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
 from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.restore import copy_database
-from hearthline.operations.administration import fetch_storage_reports
 from hearthline.operations.backup_data import fetch_missing_data
 from hearthline.operations.connection import PoolClients
 from hearthline.pool import directory as layout
@@ -25,7 +23,6 @@ from hearthline.pool import files
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.segments import mark_segments_logged, read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
-from hearthline.pool.usage_limits import RestorePoint, build_usage_limit, record_usage_limit
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -53,14 +50,11 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     format_version: Literal[1] = 1
     pool_id: Digest
     final_round_number: int  # the last round in the backup
-    opened_round_number: int  # no later round had opened at `unix_time_ms`
+    opened_round_number: int
     unix_time_ms: int
-    commit_window_ms: int
     files: dict[str, Digest]
     has_latest_model: bool = True  # and its velocity
     unauditable_rounds: list[int] = []  # with pending pay, but without their starting model
-    storage_instance_ids: list[str] = []  # of the storage processes that were running
-    restore_point: RestorePoint | None = None  # of the latest restore of this backup
 
 
 async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path) -> Manifest:
@@ -68,18 +62,12 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
     coordinator = connection.coordinator
     with _fill_backup_directory(path, pool.pool_id):
         path.chmod(0o700)
-        storage = connection.storage
-        reports = await fetch_storage_reports(storage, storage.urls, HEALTH_DETAILS_PATH)
-        instance_ids = [report.instance_id for report in reports.values() if report.instance_id]
         async with files.lock_file(pool.path / layout.DATA_LOCK_FILE):
             unix_time_ms = time.time_ns() // 10**6
             state = await _copy_current_database(connection, pool, path / DATABASE_FILE_NAME)
             read_segment_records(pool.path, segments := await coordinator.get_segments())
             mark_segments_logged(pool.path, segments)
             await asyncio.to_thread(_copy_pool_files, pool.path, path)
-        limit = build_usage_limit(state.final_round_number, state.parameters)
-        digest = files.compute_blob_ref(path / DATABASE_FILE_NAME).digest
-        record_usage_limit(pool.path, msgspec.structs.replace(limit, backup_digest=digest))
         missing_names = await fetch_missing_data(connection, pool, state, path)
         missing_rounds: set[int] = set()
         for blob, round_numbers in await _list_required_models(connection, state):
@@ -93,16 +81,15 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
             final_round_number=state.final_round_number,
             opened_round_number=state.next_round_number - 1,
             unix_time_ms=unix_time_ms,
-            commit_window_ms=state.parameters.commit_window_ms,
             has_latest_model=state.next_round_number not in missing_rounds,
             unauditable_rounds=sorted(missing_rounds - {state.next_round_number}),
-            storage_instance_ids=sorted(instance_ids),
             files={
                 child.relative_to(path).as_posix(): files.compute_blob_ref(child).digest
                 for child in sorted(filter(Path.is_file, path.rglob("[!.]*")))
             },
         )
-        write_manifest(path, manifest)
+        content = msgspec.json.format(msgspec.json.encode(manifest))
+        files.write_atomically(path / MANIFEST_FILE, content)
     if missing_names:
         raise HearthlineError(
             f"the backup has the ledger, but neither {pool.path} nor a running node has "
@@ -156,11 +143,6 @@ async def _list_required_models(
     return list(models.values())
 
 
-def write_manifest(path: Path, manifest: Manifest) -> None:
-    """Write the manifest of the backup directory `path`."""
-    files.write_atomically(path / MANIFEST_FILE, msgspec.json.format(msgspec.json.encode(manifest)))
-
-
 def read_manifest(path: Path) -> Manifest:
     """Return the manifest of the backup directory `path`, after checking every file's digest."""
     try:
@@ -173,20 +155,13 @@ def read_manifest(path: Path) -> Manifest:
     return manifest
 
 
-def copy_file(source: Path, path: Path) -> None:
-    """Durably copy the content and mode of `source` to `path`."""
-    with files.create_temporary_file(path.parent) as temporary_path:
-        shutil.copyfile(source, temporary_path)
-        files.replace_durably(temporary_path, path, source.stat().st_mode & 0o777)
-
-
 def _copy_pool_files(pool_path: Path, path: Path) -> None:
-    copy_file(pool_path / layout.GENESIS_FILE, path / GENESIS_COPY)
+    files.copy_file(pool_path / layout.GENESIS_FILE, path / GENESIS_COPY)
     for pattern in _FILE_PATTERNS:
         for source in itertools.filterfalse(Path.is_dir, pool_path.glob(pattern)):
             if pattern in STORE_PATTERNS:
                 files.check_stored_file(source)
-            copy_file(source, path / source.relative_to(pool_path))
+            files.copy_file(source, path / source.relative_to(pool_path))
 
 
 async def _copy_current_database(

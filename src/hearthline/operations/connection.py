@@ -2,12 +2,16 @@
 
 from collections.abc import AsyncIterator, Sequence
 from contextlib import AbstractAsyncContextManager, asynccontextmanager
+from pathlib import Path
 from typing import NamedTuple
 
 from hearthline.client.authentication import check_pool_id
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.client.log_archive import ArchiveClient, ArchiveWriter
+from hearthline.client.private_files import archive_private_files
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
+from hearthline.client.wire import ARCHIVED_PATH, Accepted
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import OperatorEntry
@@ -26,6 +30,10 @@ class PoolClients(NamedTuple):
         """Log `entry`, or raise its refusal."""
         (outcome,) = await self.coordinator.append_entries([entry])
         outcome.raise_refusal()
+
+    async def wait_for_archive(self) -> None:
+        """Wait until a restore would keep all that is logged, also by an interrupted command."""
+        await self.coordinator.send_request(ARCHIVED_PATH, Accepted)
 
     async def find_latest_round(self) -> int:
         """Return the number of the latest final round, or 0."""
@@ -46,6 +54,18 @@ class PoolClients(NamedTuple):
                 high = probe - 1
             probe = (low + high + 1) // 2
         return low
+
+
+async def archive_directory(
+    connection: PoolClients, pool: PoolDirectory, changed_path: Path | None = None
+) -> None:
+    """Return once the archive has all that is logged, and the private files of `pool`."""
+    await connection.wait_for_archive()
+    if not pool.config.disable_log_archive:
+        replica_count = (await connection.coordinator.get_parameters()).replica_count
+        writer = ArchiveWriter(ArchiveClient(connection.storage, pool.secret), replica_count)
+        await writer.list_holders()
+        await archive_private_files(writer, pool.path, writer.write_quorum, changed_path)
 
 
 @asynccontextmanager

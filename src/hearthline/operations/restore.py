@@ -1,64 +1,61 @@
-"""Restores a pool from a backup, and skips every round that the lost pool may have opened."""
+"""Restores a pool from its log archive or a backup, and skips every round that may have opened."""
 
 import asyncio
-import itertools
 import shutil
-import time
-from collections.abc import Container, Iterator, Sequence
-from contextlib import contextmanager
+import sqlite3
+from collections.abc import Iterator
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
+from typing import NamedTuple
 
 import aiohttp
 import msgspec
-from msgspec.structs import replace
 
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
 from hearthline.coordinator.database import DATABASE_FILE_NAME
-from hearthline.coordinator.restore import LaterChanges, build_restore_point, rebase_database
-from hearthline.operations.administration import StorageReport, fetch_storage_reports
-from hearthline.operations.backup import (
-    GENESIS_COPY,
-    STORE_PATTERNS,
-    Manifest,
-    copy_file,
-    read_manifest,
-    write_manifest,
+from hearthline.coordinator.log_archive_formats import OpenRound, StateObject, read_round_slots
+from hearthline.coordinator.restore import HeldOutPolicy, LostHistory, rebase_database
+from hearthline.operations.administration import fetch_storage_reports
+from hearthline.operations.archive_download import (
+    build_archived_config,
+    download_database,
+    download_private_files,
+    download_public_files,
 )
-from hearthline.pool.config import PoolConfig, read_config
+from hearthline.operations.archive_search import ArchiveSearch
+from hearthline.operations.backup import GENESIS_COPY, STORE_PATTERNS, Manifest, read_manifest
+from hearthline.pool import directory as layout
+from hearthline.pool import files, segments
+from hearthline.pool.config import PoolConfig, convert_config, write_config
 from hearthline.pool.config_editing import write_token_version
-from hearthline.pool.directory import (
-    CONFIG_FILE,
-    GENESIS_FILE,
-    NODES_DIRECTORY,
-    SECRET_FILE,
-    PoolDirectory,
-)
-from hearthline.pool.files import (
-    acquire_lock,
-    check_stored_file,
-    compute_file_digest,
-    remove_temporary_files,
-)
+from hearthline.pool.directory import PoolDirectory, read_secret
 from hearthline.pool.keys import load_key
-from hearthline.pool.segments import mark_lost_withdrawals, read_segment_records
+from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY, UNREPORTED_SUFFIX
-from hearthline.pool.usage_limits import (
-    RestorePoint,
-    UsageLimit,
-    build_usage_limit,
-    read_usage_limits,
-    record_usage_limit,
-)
-from hearthline.protocol.crypto import PublicKey, get_public_key
+from hearthline.pool.toml_file import read_table
+from hearthline.protocol.crypto import Digest, PublicKey, get_public_key
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.parameters import compute_write_quorum
-from hearthline.protocol.scoring.measurements import MAX_GRADIENT_BATCH_COUNT
+from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.pool_state import PoolState
 from hearthline.timing import REQUEST_TIMEOUT_S
 
 _PROBE_TIMEOUT = aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
 _STAGING_DIRECTORY = ".restore"
+
+
+class RestoreOptions(NamedTuple):
+    """Where to look besides the pool directory, and what to assume without a complete archive."""
+
+    backup_path: Path | None = None
+    storage_urls: tuple[str, ...] = ()
+    object_store: ObjectStoreConfig | None = None
+    pool_id: Digest | None = None  # spares the search of the whole bucket
+    secret_path: Path | None = None
+    last_opened_round: int | None = None
+    is_planned_move: bool = False  # nothing was acknowledged after the backup
+    held_out_policy: HeldOutPolicy = HeldOutPolicy.DISCARD
 
 
 class RestoreResult(msgspec.Struct, frozen=True):
@@ -66,113 +63,200 @@ class RestoreResult(msgspec.Struct, frozen=True):
 
     final_round_number: int
     next_round_number: int
-    has_change_records: bool  # False if changes after the backup are unknown
+    is_complete: bool  # the archive had everything that was acknowledged
+    remaining_round_count: int
     future_skip_count: int  # the most held-out batches of each segment that is not published yet
     unconfirmed_keys: list[PublicKey]  # whose stakes need `ConfirmStakes`
+    missing_files: list[str]  # in the pool directory
 
 
-async def restore_backup(
-    backup_path: Path,
-    pool_path: Path,
-    last_opened_round: int | None = None,
-    keep_addresses: bool = False,
-    assume_no_changes: bool = False,
-    reuse_held_out: bool | None = None,
-) -> RestoreResult:
+async def restore_pool(pool_path: Path, options: RestoreOptions) -> RestoreResult:
     """Restore into `pool_path`: a new directory, or the pool's own without coordinator data.
 
-    Intact files are kept, pool.toml included. Without `last_opened_round`, the storage nodes that
-    have run since the backup tell it, or else the backup's age bounds it; a bound that would skip
-    over half of the held-out data is refused.
-    Unless `keep_addresses`, payout addresses, storage tokens and
-    stakes are revoked and the pool is paused. With `assume_no_changes`, `pool_path` counts as a
-    complete record of changes. Without such a record, `reuse_held_out` must state whether the
-    backup's parameters and data bound what the lost rounds used.
+    Intact files are kept, pool.toml included. The latest state of the archive is used if no later
+    one can exist. Otherwise the later of that state and the backup is, with `last_opened_round`.
     """
-    manifest, now_ms = read_manifest(backup_path), time.time_ns() // 10**6
-    config_path = pool_path / CONFIG_FILE
-    config = read_config(config_path if config_path.exists() else backup_path / CONFIG_FILE)
-    _check_target(manifest, pool_path, config)
-    final_round = manifest.final_round_number
-    limits = read_usage_limits(pool_path, final_round)
-    # Earlier releases record no `backup_digest`.
-    # Only the backup's own directory has an entry for its round before any later restore's.
-    original_limits = itertools.takewhile(
-        lambda limit: not limit.restore_point or limit.round_number == final_round, limits
-    )
-    round_numbers = {limit.round_number for limit in original_limits}
-    is_own_backup = manifest.files[DATABASE_FILE_NAME] in {limit.backup_digest for limit in limits}
-    has_records = assume_no_changes or is_own_backup or final_round in round_numbers
-    point = next((limit.restore_point for limit in reversed(limits) if limit.restore_point), None)
-    points = [item for item in (point, manifest.restore_point) if item]
-    if point and point.next_round_number > manifest.opened_round_number:
-        manifest = _advance_manifest(manifest, point)
-    limits.append(build_usage_limit(final_round, config.parameters))
-    if not config_path.exists():
-        copy_file(backup_path / CONFIG_FILE, config_path)
-    reports = await _probe_nodes(read_config(config_path))
-    # A coordinator that has started without its data opens round 1 too, and a storage node that
-    # has restarted since the backup may have seen only the rounds of that coordinator.
-    min_round = max(2, manifest.opened_round_number)
-    names = {
-        name
-        for name, report in reports.items()
-        if report.round_number >= min_round and report.instance_id in manifest.storage_instance_ids
-    }
-    is_estimated = last_opened_round is None and not _covers_write_quorums(config, names)
-    if reuse_held_out is None and not (has_records or keep_addresses):
+    backup_path = options.backup_path
+    manifest = read_manifest(backup_path) if backup_path else None
+    secret_path = options.secret_path or (backup_path or pool_path) / layout.SECRET_FILE
+    config_paths = [path / layout.CONFIG_FILE for path in (pool_path, backup_path) if path]
+    config_path = next(filter(Path.exists, config_paths), None)
+    config = convert_config(read_table(config_path), str(config_path)) if config_path else None
+    async with create_session(_find_ca_file(pool_path, config)) as session:
+        search = ArchiveSearch(read_secret(secret_path), session)
+        archived = await _search_archive(search, pool_path, config, options)
+        if archived and backup_path and _is_fork(archived, backup_path):
+            archived = None
+        if archived and config_path != pool_path / layout.CONFIG_FILE:
+            config_path, config = None, build_archived_config(archived, options.object_store)
+        pool_id = manifest.pool_id if manifest else archived and archived.pool_id
+        if not (config and pool_id):
+            failures = "".join(f"; {url}: {text}" for url, text in search.failures.items())
+            raise HearthlineError(f"no log archive was found{failures}")
+        await _check_target(pool_path, pool_id, config, session)
+        seen_round = await _fetch_seen_round(config, session)
+        archived, history = _choose_source(search, archived, manifest, seen_round, options)
+        with _create_staging_directory(pool_path, config) as path:
+            await download_private_files(search, pool_path)
+            if backup_path and manifest:
+                _copy_missing_files(manifest, backup_path, pool_path)
+            if archived:
+                files.write_atomically(path / layout.GENESIS_FILE, archived.genesis_json)
+                await download_database(search, archived, path / DATABASE_FILE_NAME)
+            elif backup_path:
+                files.copy_file(backup_path / GENESIS_COPY, path / layout.GENESIS_FILE)
+                files.copy_file(backup_path / DATABASE_FILE_NAME, path / DATABASE_FILE_NAME)
+            if config_path:
+                files.copy_file(config_path, path / layout.CONFIG_FILE)
+            else:
+                write_config(path / layout.CONFIG_FILE, config)
+            inputs = PoolDirectory(path, secret_path=secret_path)
+            state = _rebase_inputs(inputs, pool_path, history, backup_path)
+            blobs = _list_public_blobs(inputs, state, pool_path)
+            await download_public_files(search, session, blobs, pool_path / layout.PUBLIC_DIRECTORY)
+            if history.is_complete:
+                segments.adopt_logged_segments(pool_path, state.data, state.batch_usage.used_counts)
+            _install_state(inputs, state, pool_path)
+    return _build_result(inputs, state, pool_path, history)
+
+
+def _find_ca_file(pool_path: Path, config: PoolConfig | None) -> Path | None:
+    if not (config and config.ca_file):
+        return None
+    if not (path := pool_path / config.ca_file).exists():
+        raise HearthlineError(f"backups and archives hold no TLS files; provide {path} and retry")
+    return path
+
+
+async def _search_archive(
+    search: ArchiveSearch, pool_path: Path, config: PoolConfig | None, options: RestoreOptions
+) -> StateObject | None:
+    search.add_directories(pool_path)
+    await search.add_nodes(options.storage_urls)
+    if options.object_store:
+        await search.add_bucket(options.object_store, options.pool_id)
+    if config:
+        await search.add_nodes(node.url for node in config.storage_nodes)
+    state = await search.find_state()
+    is_doubtful = state is None or search.describe_doubt(state, 0)
+    if is_doubtful and config and config.object_store and not options.object_store:
+        with suppress(HearthlineError):  # this machine may have no credentials
+            await search.add_bucket(config.object_store, state.pool_id if state else None)
+        state = await search.find_state()
+    return state
+
+
+def _is_fork(archived: StateObject, backup_path: Path) -> bool:
+    """Return whether the archive is of a pool that has started again from empty disks."""
+    uri = f"{(backup_path / DATABASE_FILE_NAME).absolute().as_uri()}?immutable=1"
+    with closing(sqlite3.connect(uri, uri=True)) as connection:
+        slots = read_round_slots(connection, archived.progress.final_round_number)
+    archived_slots = archived.ledger.round_slots
+    return any(archived_slots.get(number, slot) != slot for number, slot in slots.items())
+
+
+def _choose_source(
+    search: ArchiveSearch,
+    archived: StateObject | None,
+    manifest: Manifest | None,
+    seen_round: int,
+    options: RestoreOptions,
+) -> tuple[StateObject | None, LostHistory]:
+    """Return the archived state, or None for the backup, and what may have followed it."""
+    seen_round = max(seen_round, search.seen_round_number)
+    backup_round = manifest.opened_round_number if manifest else 0
+    last_round = options.last_opened_round
+    doubt: str | None = "no storage node or bucket that answers has this pool's"
+    if archived is not None:
+        doubt = search.describe_doubt(archived, max(seen_round, backup_round, last_round or 0))
+        if doubt is None:
+            last_round = archived.progress.next_round_number
+            return archived, LostHistory(last_round, True, True, open_round=archived.open_round)
+        if archived.progress.next_round_number <= backup_round:
+            archived = None
+    if last_round is None:
         raise HearthlineError(
-            f"{pool_path} has no record of changes after the backup; restore in the directory from "
-            "which you ran the pool. If that is lost, pass --keep-held-out if since the backup you "
-            "have not withdrawn data, shortened commit_window_ms, raised gradient_batch_count or "
-            "restored another backup, and --discard-held-out otherwise"
+            f"the log archive does not tell which rounds have opened: {doubt}. Start the storage "
+            "nodes and retry. If they are lost, pass --last-opened-round with the highest round "
+            "number in the nodes' logs or in the output of an earlier restore, plus 1"
         )
-    if (are_batches_lost := reuse_held_out is False) and is_estimated:
-        raise HearthlineError(
-            "after unknown changes, the backup's age does not bound the lost rounds; pass "
-            "--last-opened-round with the last round number in the logs of the lost pool plus 1"
-        )
-    last_opened_round = max(
-        compute_round_bound(manifest, limits, now_ms) if is_estimated else last_opened_round or 0,
-        manifest.opened_round_number,
-        *(limit.round_number for limit in limits),
-        *(max(item.round_number, item.highest_round_number) + 1 for item in reports.values()),
+    policy = HeldOutPolicy.NO_LATER_DATA if options.is_planned_move else options.held_out_policy
+    return archived, LostHistory(
+        last_round if last_round >= seen_round else seen_round + 1,
+        keeps_credentials=options.is_planned_move,
+        held_out_policy=policy,
+        open_round=archived.open_round if archived else OpenRound(),
     )
-    _copy_missing_files(manifest, backup_path, pool_path)
-    mark_lost_withdrawals(pool_path, backup_path)
-    batch_count = max(limit.gradient_batch_count for limit in limits)
-    changes = LaterChanges(
-        gradient_batch_count=MAX_GRADIENT_BATCH_COUNT if are_batches_lost else batch_count,
-        segments=[record.segment for record in read_segment_records(pool_path, ())],
-        is_complete=assume_no_changes or (has_records and not are_batches_lost),
-        are_batches_lost=are_batches_lost,
-        is_round_estimated=is_estimated,
-        restore_points=points[:1] if point == manifest.restore_point else points,
-    )
-    keys = [get_public_key(load_key(path)) for path in backup_path.glob(f"{NODES_DIRECTORY}/*/key")]
-    with _copy_restore_inputs(backup_path, pool_path) as inputs:
-        path = inputs.path / DATABASE_FILE_NAME
-        state = rebase_database(inputs, path, last_opened_round + 1, keep_addresses, changes, keys)
-        # Later restores, of any backup here or of this one anywhere, must skip the new rounds too.
-        point = build_restore_point(state, now_ms)
-        write_manifest(
-            backup_path, replace(_advance_manifest(manifest, point), restore_point=point)
+
+
+def _rebase_inputs(
+    inputs: PoolDirectory, pool_path: Path, history: LostHistory, backup_path: Path | None
+) -> PoolState:
+    """Rewrite the staged database, with what `pool_path` records about the lost history."""
+    for source in pool_path.glob(f"{SETTLEMENTS_DIRECTORY}/*.json"):
+        files.copy_file(source, inputs.path / SETTLEMENTS_DIRECTORY / source.name)
+    if not history.is_complete:
+        segments.mark_lost_withdrawals(pool_path, backup_path)
+        records = segments.read_segment_records(pool_path, ())
+        key_paths = (backup_path or pool_path).glob(f"{layout.NODES_DIRECTORY}/*/key")
+        history = history._replace(
+            segments=[record.segment for record in records],
+            withdrawn_roots={
+                record.segment.held_out_root for record in records if record.is_withdrawal_lost
+            },
+            operator_keys=[get_public_key(load_key(path)) for path in key_paths],
         )
-        limit = build_usage_limit(state.next_round_number, state.parameters)
-        record_usage_limit(pool_path, replace(limit, restore_point=point))
-        versions = {node.name: node.token_version for node in state.storage_nodes}
-        for table in config.storage:
-            if table.token_version != versions[table.name]:
-                write_token_version(config_path, table.name, versions[table.name])
-        for node in config.coordinators:
-            copy_file(path, pool_path / NODES_DIRECTORY / node.name / DATABASE_FILE_NAME)
-        copy_file(backup_path / GENESIS_COPY, pool_path / GENESIS_FILE)
+    return rebase_database(inputs, inputs.path / DATABASE_FILE_NAME, history)
+
+
+def _list_public_blobs(inputs: PoolDirectory, state: PoolState, pool_path: Path) -> list[BlobRef]:
+    """Return the public files that the operator's commands read."""
+    genesis, records = inputs.genesis, segments.read_segment_records(pool_path, ())
+    blobs = [genesis.initial_model, genesis.evaluation_set, *genesis.model.base_files.values()]
+    for segment in (*state.data, *(record.segment for record in records)):
+        blobs += segment.public_blobs
+    return blobs
+
+
+def _install_state(inputs: PoolDirectory, state: PoolState, pool_path: Path) -> None:
+    """Write the genesis record last, because no node starts without it."""
+    if not (config_path := pool_path / layout.CONFIG_FILE).exists():
+        files.copy_file(inputs.config_path, config_path)
+    versions = {node.name: node.token_version for node in state.storage_nodes}
+    for table in inputs.config.storage:
+        if table.token_version != versions[table.name]:
+            write_token_version(config_path, table.name, versions[table.name])
+    if not (pool_path / layout.SECRET_FILE).exists():
+        secret_text = f"{inputs.secret.hex()}\n".encode()
+        files.write_atomically(pool_path / layout.SECRET_FILE, secret_text, 0o600)
+    for node in inputs.config.coordinators:
+        path = pool_path / layout.NODES_DIRECTORY / node.name / DATABASE_FILE_NAME
+        files.copy_file(inputs.path / DATABASE_FILE_NAME, path)
+    files.copy_file(inputs.path / layout.GENESIS_FILE, pool_path / layout.GENESIS_FILE)
+
+
+def _build_result(
+    inputs: PoolDirectory, state: PoolState, pool_path: Path, history: LostHistory
+) -> RestoreResult:
     usage, roots = state.batch_usage, {segment.held_out_root for segment in state.data}
     skip_counts = [count for root, count in usage.used_counts.items() if root not in roots]
-    skip_count = max([sum(lost.batch_count for lost in usage.lost_batches), *skip_counts])
-    unconfirmed_keys = sorted(key for key, stake in state.stakes.items() if stake.unconfirmed)
+    base_files = inputs.genesis.model.base_files.values()
+    names = [f"{layout.PUBLIC_DIRECTORY}/{blob.digest}" for blob in base_files]
+    for segment in state.data:
+        names.append(f"{layout.PUBLIC_DIRECTORY}/{segment.training.digest}")
+        names.append(f"{layout.HELD_OUT_DIRECTORY}/{segment.held_out_digest}")
+        names.append(f"{layout.CORPUS_DIRECTORY}/{segment.held_out_digest}.json")
+    if tls := inputs.config.tls:  # its paths start at the staging directory
+        paths = (Path(name) for name in msgspec.structs.astuple(tls) if name)
+        names += (str(path).removeprefix(f"{inputs.path}/") for path in paths)
     return RestoreResult(
-        final_round, state.next_round_number, has_records, skip_count, unconfirmed_keys
+        state.final_round_number,
+        state.next_round_number,
+        history.is_complete,
+        state.remaining_round_count,
+        max([usage.lost_batch_count, *skip_counts]),
+        sorted(key for key, stake in state.stakes.items() if stake.unconfirmed),
+        [name for name in names if not (pool_path / name).exists()],
     )
 
 
@@ -181,52 +265,54 @@ def _copy_missing_files(manifest: Manifest, backup_path: Path, pool_path: Path) 
     for pattern in STORE_PATTERNS:
         for path in pool_path.glob(pattern):
             if (name := path.relative_to(pool_path).as_posix()) not in manifest.files:
-                check_stored_file(path)
-            elif compute_file_digest(path) != path.name:
-                copy_file(backup_path / name, path)
+                files.check_stored_file(path)
+            elif files.compute_file_digest(path) != path.name:
+                files.copy_file(backup_path / name, path)
     # A directory with a settlement's JSON file knows whether it has reported that settlement, so
     # the marker is copied only before that file.
-    for name in sorted(manifest.files.keys() - {DATABASE_FILE_NAME, GENESIS_COPY}, reverse=True):
+    staged_names = {DATABASE_FILE_NAME, GENESIS_COPY, layout.CONFIG_FILE}
+    for name in sorted(manifest.files.keys() - staged_names, reverse=True):
         path = pool_path / name
         is_outdated = path.suffix == UNREPORTED_SUFFIX and path.with_suffix(".json").exists()
         if not (path.exists() or is_outdated):
-            copy_file(backup_path / name, path)
+            files.copy_file(backup_path / name, path)
 
 
-def _advance_manifest(manifest: Manifest, point: RestorePoint) -> Manifest:
-    number, time_ms = point.next_round_number, point.unix_time_ms
-    return replace(manifest, opened_round_number=number, unix_time_ms=time_ms)
-
-
-def compute_round_bound(manifest: Manifest, limits: Sequence[UsageLimit], now_ms: int) -> int:
-    """Return the last round that can have opened by `now_ms`: each lasts its commit window."""
-    elapsed_ms = now_ms - manifest.unix_time_ms
-    if elapsed_ms < 0:
-        raise HearthlineError(
-            "this machine's clock is earlier than the backup; correct it, or pass "
-            "--last-opened-round"
-        )
-    window_ms = min(manifest.commit_window_ms, *(limit.commit_window_ms for limit in limits))
-    return manifest.opened_round_number + elapsed_ms // window_ms + 2  # one round for clock skew
-
-
-def _covers_write_quorums(config: PoolConfig, names: Container[str]) -> bool:
-    """Return whether the storage nodes other than `names` are on too few hosts to end a round."""
-    hosts = {node.name: node.host or node.name for node in config.storage_nodes}
-    quorum = compute_write_quorum(config.parameters.replica_count, len(set(hosts.values())))
-    return len({host for name, host in hosts.items() if name not in names}) < quorum
-
-
-def _check_target(manifest: Manifest, pool_path: Path, config: PoolConfig) -> None:
-    if (pool_path / GENESIS_FILE).exists() and PoolDirectory(pool_path).pool_id != manifest.pool_id:
-        raise HearthlineError(f"{pool_path} holds another pool than {manifest.pool_id}")
+async def _check_target(
+    pool_path: Path, pool_id: Digest, config: PoolConfig, session: aiohttp.ClientSession
+) -> None:
+    """Raise if `pool_path` has another pool or a coordinator's data, or if a coordinator runs."""
+    if (pool_path / layout.GENESIS_FILE).exists() and PoolDirectory(pool_path).pool_id != pool_id:
+        raise HearthlineError(f"{pool_path} holds another pool than {pool_id}")
     for node in config.coordinators:
-        directory = pool_path / NODES_DIRECTORY / node.name
+        directory = pool_path / layout.NODES_DIRECTORY / node.name
         if _has_coordinator_data(pool_path, directory):
             raise HearthlineError(
-                f"{directory} holds coordinator data that may be newer than the backup; "
-                "move it elsewhere to restore anyway"
+                f"{directory} holds coordinator data that may be newer than the backup or the "
+                "archive; move it elsewhere to restore anyway"
             )
+
+    async def is_running(url: str) -> bool:
+        try:
+            async with session.get(f"{url}/healthz", timeout=_PROBE_TIMEOUT) as response:
+                return response.content_type == "application/json"  # unlike a proxy's error
+        except (aiohttp.ClientError, OSError):
+            return False
+
+    urls = config.coordinator_urls
+    for url, has_answered in zip(urls, await asyncio.gather(*map(is_running, urls)), strict=True):
+        if has_answered:
+            raise HearthlineError(f"the coordinator at {url} is running; stop it first")
+
+
+async def _fetch_seen_round(config: PoolConfig, session: aiohttp.ClientSession) -> int:
+    """Return the highest round that a running storage node of any release has seen."""
+    storage = StorageClient(config.storage_nodes, session=session)
+    # Without a coordinator, every node is unhealthy. Earlier releases have only `/healthz`.
+    reports = await fetch_storage_reports(storage, storage.urls, HEALTH_DETAILS_PATH)
+    reports |= await fetch_storage_reports(storage, storage.urls.keys() - reports.keys())
+    numbers = (max(item.round_number, item.highest_round_number) for item in reports.values())
+    return max(numbers, default=0)
 
 
 def _has_coordinator_data(pool_path: Path, directory: Path) -> bool:
@@ -236,61 +322,32 @@ def _has_coordinator_data(pool_path: Path, directory: Path) -> bool:
     paths = {path for path in directory.iterdir() if not path.match(".*.partial")}
     staged_path = pool_path / _STAGING_DIRECTORY / DATABASE_FILE_NAME
     if paths == {directory / DATABASE_FILE_NAME} and staged_path.exists():
-        return compute_file_digest(paths.pop()) != compute_file_digest(staged_path)
+        return files.compute_file_digest(paths.pop()) != files.compute_file_digest(staged_path)
     return bool(paths)
 
 
-def _remove_unfinished_restore(pool_path: Path) -> None:
+def _remove_unfinished_restore(pool_path: Path, config: PoolConfig) -> None:
     """Delete the staging directory, and the copies of its database that no coordinator has used."""
     if (pool_path / _STAGING_DIRECTORY).exists():
-        for node in read_config(pool_path / CONFIG_FILE).coordinators:
-            directory = pool_path / NODES_DIRECTORY / node.name
+        for node in config.coordinators:
+            directory = pool_path / layout.NODES_DIRECTORY / node.name
             if not _has_coordinator_data(pool_path, directory):
-                remove_temporary_files(directory)
+                files.remove_temporary_files(directory)
                 (directory / DATABASE_FILE_NAME).unlink(missing_ok=True)
         shutil.rmtree(pool_path / _STAGING_DIRECTORY)
-    remove_temporary_files(pool_path)
-
-
-async def _probe_nodes(config: PoolConfig) -> dict[str, StorageReport]:
-    """Raise if a coordinator is running. Return the report of each running storage node."""
-    if config.ca_file and not Path(config.ca_file).exists():
-        raise HearthlineError(f"backups hold no TLS files; provide {config.ca_file} and retry")
-    async with create_session(config.ca_file) as session:
-
-        async def is_running(url: str) -> bool:
-            try:
-                async with session.get(f"{url}/healthz", timeout=_PROBE_TIMEOUT) as response:
-                    return response.content_type == "application/json"  # unlike a proxy's error
-            except (aiohttp.ClientError, OSError):
-                return False
-
-        urls = config.coordinator_urls
-        for url, answered in zip(urls, await asyncio.gather(*map(is_running, urls)), strict=True):
-            if answered:
-                raise HearthlineError(f"the coordinator at {url} is running; stop it first")
-        storage = StorageClient(config.storage_nodes, session=session)
-        # Without a coordinator, every node is unhealthy. Earlier releases have only `/healthz`.
-        reports = await fetch_storage_reports(storage, storage.urls, HEALTH_DETAILS_PATH)
-        reports |= await fetch_storage_reports(storage, storage.urls.keys() - reports.keys())
-    return {name: report for name, report in reports.items() if report.round_number}
+    files.remove_temporary_files(pool_path)
 
 
 @contextmanager
-def _copy_restore_inputs(backup_path: Path, pool_path: Path) -> Iterator[PoolDirectory]:
-    """Yield a temporary pool directory with the backup's database and all settlement files."""
+def _create_staging_directory(pool_path: Path, config: PoolConfig) -> Iterator[Path]:
     directory = pool_path / _STAGING_DIRECTORY
-    with acquire_lock(pool_path / "restore.lock"):
-        _remove_unfinished_restore(pool_path)
+    pool_path.mkdir(parents=True, exist_ok=True)
+    with files.acquire_lock(pool_path / "restore.lock"):
+        _remove_unfinished_restore(pool_path, config)
         directory.mkdir(0o700)
         try:
-            copy_file(backup_path / GENESIS_COPY, directory / GENESIS_FILE)
-            copy_file(pool_path / CONFIG_FILE, directory / CONFIG_FILE)
-            copy_file(backup_path / DATABASE_FILE_NAME, directory / DATABASE_FILE_NAME)
-            for source in pool_path.glob(f"{SETTLEMENTS_DIRECTORY}/*.json"):
-                copy_file(source, directory / SETTLEMENTS_DIRECTORY / source.name)
-            yield PoolDirectory(directory, secret_path=backup_path / SECRET_FILE)
+            yield directory
         except BaseException:
-            _remove_unfinished_restore(pool_path)
+            _remove_unfinished_restore(pool_path, config)
             raise
         shutil.rmtree(directory)

@@ -6,13 +6,13 @@ from pathlib import Path
 from msgspec.structs import replace
 
 from hearthline.operations.administration import apply_storage_nodes
-from hearthline.operations.backup import STORE_PATTERN, copy_file
+from hearthline.operations.backup import STORE_PATTERN
 from hearthline.operations.connection import PoolClients
 from hearthline.pool import directory as layout
 from hearthline.pool.config import get_configured_name, read_config
 from hearthline.pool.config_editing import write_token_version
 from hearthline.pool.directory import PoolDirectory
-from hearthline.pool.files import write_atomically
+from hearthline.pool.files import copy_file, write_atomically
 from hearthline.pool.tls import read_certificates_pem
 from hearthline.protocol.crypto import derive_storage_token
 from hearthline.protocol.errors import HearthlineError

@@ -33,7 +33,6 @@ from hearthline.pool.config_editing import (
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
 from hearthline.pool.toml_file import read_table
-from hearthline.pool.usage_limits import build_usage_limit, read_usage_limits, record_usage_limit
 from hearthline.protocol.entries import (
     SetParameters,
     SetProtocolVersion,
@@ -45,11 +44,12 @@ from hearthline.protocol.genesis import Configuration, ModelSpec, count_training
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, Stake, Status
 from hearthline.protocol.rounds.established import MAX_HELD_PERCENT
+from hearthline.protocol.scoring.measurements import MAX_GRADIENT_BATCH_COUNT
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 _SAMPLE_TOKEN_COUNT = 2**21
 _RECENT_ROUND_COUNT = 100
-_FIRST_UPGRADE_FILE = "first-upgrade-round"  # an earlier release would rewrite usage-limits.json
+_FIRST_UPGRADE_FILE = "first-upgrade-round"
 _TUNED_NAMES = ("shard_sequence_count", "training_batch_size", "learning_rate", "update_rms")
 _GENERATED_VALIDATOR_COUNT = 3  # by `init` of release 0.1.0
 _VERSION_2_AUDIT_TOLERANCE = 0.003  # the default
@@ -82,7 +82,7 @@ async def upgrade_pool(
     previous, notes = await coordinator.get_parameters(), []
     _check_assignments(previous, status, assignments)
     if status.protocol_version < 4:
-        await _skip_rolled_back_batches(connection, pool, previous, status)
+        await _skip_rolled_back_batches(connection, pool, status)
     if status.protocol_version == 1:
         notes = await _upgrade_version_1(connection, pool, status, assignments, report_line)
     else:
@@ -100,7 +100,7 @@ def _get_last_opened_round(status: Status) -> int:
 
 
 async def _skip_rolled_back_batches(
-    connection: PoolClients, pool: PoolDirectory, parameters: Parameters, status: Status
+    connection: PoolClients, pool: PoolDirectory, status: Status
 ) -> None:
     """Record the pool's first upgrade, or skip the batches of the rounds lost since then."""
     if not (path := pool.path / _FIRST_UPGRADE_FILE).exists():
@@ -110,8 +110,7 @@ async def _skip_rolled_back_batches(
         len(range(max(first, first_round), last + 1)) for first, last in status.lost_rounds
     )
     if round_count:
-        counts = [item.gradient_batch_count for item in read_usage_limits(pool.path)]
-        batch_count = max([parameters.scoring.gradient_batch_count, *counts]) + 1
+        batch_count = MAX_GRADIENT_BATCH_COUNT + 1  # the lost rounds' value is unknown
         await connection.append_entry(SkipMixedBatches(round_count * batch_count))
 
 
@@ -199,7 +198,6 @@ async def _upgrade_version_1(
     numbers = [0, *(header.round_number for header in headers)]
     gaps = [(first + 1, last - 1) for first, last in pairwise(numbers) if last - first > 1]
     awarded_amount = sum(item.worker_reward + item.validator_reward for item in headers)
-    record_usage_limit(pool.path, build_usage_limit(status.round_number, configuration.parameters))
     dropped_values = upgrade_config(pool.config_path, configuration.parameters)
     await connection.append_entry(
         UpgradeProtocol(

@@ -184,6 +184,12 @@ class PoolConfig(_Section, frozen=True):
     format_version: Literal[2] = 2
     object_store: ObjectStoreConfig | None = None
     removed_storage: tuple[StorageConfig, ...] | None = None  # they start only to hand over blobs
+    # Only for tests and benchmarks, such as those with scripted storage nodes. With it, nothing
+    # waits for storage, but a restore needs a backup and loses what followed it.
+    # See journal/log-archive.md.
+    disable_log_archive: Annotated[
+        bool | None, Meta(description="Archive nothing; only for tests and benchmarks.")
+    ] = None
 
     def __post_init__(self) -> None:
         nodes: list[CoordinatorConfig | StorageConfig] = [*self.coordinators, *self.storage]

@@ -28,6 +28,14 @@ NODES_DIRECTORY = "nodes"
 TOKENS_DIRECTORY = "tokens"
 
 
+def read_secret(path: Path) -> bytes:
+    """Return the pool secret in the file at `path`."""
+    try:
+        return bytes.fromhex(path.read_text(encoding="utf-8-sig"))
+    except (OSError, ValueError) as error:
+        raise HearthlineError(f"cannot read the pool secret {path}: {error}") from error
+
+
 class PoolDirectory:
     """A pool's genesis record, configuration, secret and data files."""
 
@@ -60,11 +68,7 @@ class PoolDirectory:
     @cached_property
     def secret(self) -> bytes:
         """The secret from which seeds, the signing key and the operator token derive."""
-        path = self._secret_path
-        try:
-            secret = bytes.fromhex(path.read_text(encoding="utf-8-sig"))
-        except (OSError, ValueError) as error:
-            raise HearthlineError(f"cannot read the pool secret {path}: {error}") from error
+        secret = read_secret(path := self._secret_path)
         if get_public_key(derive_signing_key(secret)) != self.genesis.pool_key:
             raise HearthlineError(f"{path} does not match pool_key in {GENESIS_FILE}")
         return secret

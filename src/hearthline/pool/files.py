@@ -117,6 +117,13 @@ def write_atomically(path: Path, data: Buffer, mode: int = 0o644) -> None:
         replace_durably(temporary_path, path, mode)
 
 
+def copy_file(source: Path, path: Path) -> None:
+    """Durably copy the content and mode of `source` to `path`."""
+    with create_temporary_file(path.parent) as temporary_path:
+        shutil.copyfile(source, temporary_path)
+        replace_durably(temporary_path, path, source.stat().st_mode & 0o777)
+
+
 def append_whole_line(path: Path, line: bytes) -> None:
     """Append `line` to `path`, in place of the fragment that a failed call may have left."""
     with path.open("a+b") as file:

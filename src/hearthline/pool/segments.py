@@ -1,6 +1,6 @@
 """The operator's private record of each data segment, against which new data is deduplicated."""
 
-from collections.abc import Sequence
+from collections.abc import Mapping, Sequence
 from pathlib import Path
 from typing import Literal
 
@@ -9,6 +9,7 @@ from msgspec.structs import replace
 
 from hearthline.pool.directory import CORPUS_DIRECTORY, HELD_OUT_DIRECTORY, PUBLIC_DIRECTORY
 from hearthline.pool.files import write_atomically
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment
 
@@ -46,7 +47,8 @@ class SegmentRecord(msgspec.Struct, frozen=True):
         return self.is_withdrawal_lost or not self.segment.is_withdrawn
 
 
-def _get_record_path(pool_path: Path, segment: DataSegment) -> Path:
+def get_record_path(pool_path: Path, segment: DataSegment) -> Path:
+    """Return the path of the record of `segment`."""
     return pool_path / CORPUS_DIRECTORY / f"{segment.held_out_digest}.json"
 
 
@@ -59,7 +61,7 @@ def _read_record(path: Path) -> SegmentRecord:
 
 def write_segment_record(pool_path: Path, record: SegmentRecord) -> None:
     """Create or replace the record of `record.segment`."""
-    path = _get_record_path(pool_path, record.segment)
+    path = get_record_path(pool_path, record.segment)
     write_atomically(path, msgspec.json.encode(record), mode=0o600)
 
 
@@ -71,7 +73,7 @@ def has_segment_files(pool_path: Path, segment: DataSegment) -> bool:
 
 def find_segment_record(pool_path: Path, segment: DataSegment) -> SegmentRecord | None:
     """Return the record of `segment`, if the pool directory has it."""
-    return _read_record(path) if (path := _get_record_path(pool_path, segment)).exists() else None
+    return _read_record(path) if (path := get_record_path(pool_path, segment)).exists() else None
 
 
 def mark_segment_withdrawn(
@@ -79,16 +81,15 @@ def mark_segment_withdrawn(
     segment: DataSegment,
     private_batch_count: int = 0,
     final_batch_count: int = 0,
-    start: WithdrawalStart | None = None,
 ) -> None:
-    """Record the withdrawal of `segment`, so that a restore repeats it."""
+    """Record the withdrawal of `segment`, so that the restore of a backup repeats it."""
     if record := find_segment_record(pool_path, segment):
         record = replace(
             record,
             segment=replace(segment, is_withdrawn=True),
             private_batch_count=private_batch_count,
             final_batch_count=final_batch_count,
-            withdrawal_start=start,
+            withdrawal_start=None,
         )
         write_segment_record(pool_path, record)
 
@@ -100,7 +101,7 @@ def mark_segments_logged(pool_path: Path, logged: Sequence[DataSegment]) -> None
             write_segment_record(pool_path, replace(record, publication="complete"))
 
 
-def mark_lost_withdrawals(pool_path: Path, backup_path: Path) -> None:
+def mark_lost_withdrawals(pool_path: Path, backup_path: Path | None) -> None:
     """Keep a repeated `add-data` from adding documents that were withdrawn after the backup.
 
     The lost log may have had a segment that is pending in this copy of its record.
@@ -110,11 +111,32 @@ def mark_lost_withdrawals(pool_path: Path, backup_path: Path) -> None:
             record = replace(record, publication="unknown")
             write_segment_record(pool_path, record)
         if record.segment.is_withdrawn:
-            saved = find_segment_record(backup_path, record.segment)
+            saved = find_segment_record(backup_path, record.segment) if backup_path else None
             is_lost = record.is_withdrawal_lost or not saved or saved.excludes_documents
             # `withdrawal_start` bounds nothing without the openings of the lost rounds.
             marked = replace(record, is_withdrawal_lost=is_lost, withdrawal_start=None)
             write_segment_record(pool_path, marked)
+
+
+def adopt_logged_segments(
+    pool_path: Path, logged: Sequence[DataSegment], used_counts: Mapping[Digest, int]
+) -> None:
+    """Make the records agree with the `logged` segments of a restore that has lost no command.
+
+    `used_counts` has the `held_out_root` of each segment that an earlier restore may have lost.
+    """
+    logged_segments = {segment.held_out_digest: segment for segment in logged}
+    for record in read_segment_records(pool_path, ()):
+        # `withdrawal_start` bounds nothing without the openings of the lost rounds.
+        record = replace(record, withdrawal_start=None)
+        if segment := logged_segments.get(record.segment.held_out_digest):
+            record = replace(record, segment=segment, publication="complete")
+        elif record.publication == "pending" and used_counts.get(record.segment.held_out_root):
+            record = replace(record, publication="unknown")
+        elif record.publication == "pending" and not has_segment_files(pool_path, record.segment):
+            get_record_path(pool_path, record.segment).unlink()  # none of its text is public
+            continue
+        write_segment_record(pool_path, record)
 
 
 def list_numbered_segments(pool_path: Path, logged: Sequence[DataSegment]) -> list[DataSegment]:

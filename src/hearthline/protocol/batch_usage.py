@@ -1,15 +1,13 @@
 """Which held-out batches are used, when rounds draw from all segments at once.
 
 A segment with n training sequences is due at the times 1/n, 2/n, ..., and the next batch is of the
-segment that is due next. The fixed ratios bound what rounds can have used whose records are lost.
+segment that is due next.
 """
 
-from bisect import bisect_right
 from collections.abc import Mapping, Sequence
 from fractions import Fraction
 
 import msgspec
-from msgspec.structs import replace
 
 from hearthline.protocol.crypto import Digest, Seed
 from hearthline.protocol.genesis import DataSegment
@@ -70,36 +68,11 @@ def sort_round_batches(
     return (*ordered, *batches[count:])
 
 
-class LostBatches(msgspec.Struct, frozen=True):
-    """Lost rounds used up to `batch_count` batches, of unknown segments."""
-
-    batch_count: int
-    # By `held_out_root`: the batches left before those rounds, of the segments that they all had.
-    unused_counts: dict[Digest, int]
-
-    def compute_max_count(self, segment: DataSegment, segments: Sequence[DataSegment]) -> int:
-        """Return the most batches of `segment` that the rounds can have used beside `segments`."""
-        others = [
-            (_get_weight(other), self.unused_counts.get(other.held_out_root, 0))
-            for other in segments
-            if other.held_out_root != segment.held_out_root
-        ]
-
-        def compute_min_total(count: int) -> int:
-            return count + sum(
-                min(unused_count, (count - 1) * weight // _get_weight(segment))
-                for weight, unused_count in others
-            )
-
-        counts = range(1, segment.held_out_batch_count + 1)
-        return bisect_right(counts, self.batch_count, key=compute_min_total)
-
-
 class BatchUsage(msgspec.Struct):
     """The number of used batches of each segment. A segment's batches are used in order."""
 
     used_counts: dict[Digest, int] = {}  # by `held_out_root`, also of unlogged segments
-    lost_batches: list[LostBatches] = []  # of rounds that may have had unknown segments
+    lost_batch_count: int = 0  # that each added segment skips: lost rounds may have had it
     last_due_time: tuple[int, int] = (0, 0)  # (numerator, segment index) of the last batch
 
     def get_used_count(self, segment: DataSegment) -> int:
@@ -138,27 +111,6 @@ class BatchUsage(msgspec.Struct):
         """Mark at least `used_counts` batches as used."""
         for root, count in used_counts.items():
             self.used_counts[root] = max(count, self.used_counts.get(root, 0))
-
-    def add_segment(self, segment: DataSegment, segments: Sequence[DataSegment]) -> None:
-        """Skip the batches of `segment` that `lost_batches` can have included beside `segments`."""
-        root, used_count = segment.held_out_root, 0
-        for index, lost in enumerate(self.lost_batches):
-            # Lost additions are repeated in order, so rounds with a later one also had `segment`.
-            unused_count = segment.held_out_batch_count - max(
-                used_count, self.get_used_count(segment)
-            )
-            counts = {root: max(0, unused_count)} | lost.unused_counts
-            self.lost_batches[index] = replace(lost, unused_counts=counts)
-            used_count += lost.compute_max_count(segment, segments)
-        self.raise_used_counts({root: used_count})
-
-    def skip_mixed_batches(self, segments: Sequence[DataSegment], batch_count: int) -> None:
-        """Mark the first batches of each later segment that `batch_count` batches can include."""
-        counts = {item.held_out_root: self.count_unused_batches(item) for item in segments[:1]}
-        lost = LostBatches(batch_count, counts)  # only the first segment was certainly there
-        self.raise_used_counts(
-            {item.held_out_root: lost.compute_max_count(item, segments) for item in segments[1:]}
-        )
 
     def take_batches(
         self, segments: Sequence[DataSegment], count: int, seed: Seed

@@ -191,7 +191,7 @@ class SetProtocolVersion(LogEntry, frozen=True):
 
 
 class SkipMixedBatches(LogEntry, frozen=True):
-    """Skip each later segment's share of the `batch_count` batches of rolled-back rounds.
+    """Skip the `batch_count` batches of rolled-back rounds in each segment but the first.
 
     Those rounds drew from all segments, but an earlier release's restore skips in their order.
     """
@@ -245,3 +245,4 @@ class Batch(msgspec.Struct, frozen=True):
 
     time_ms: Count
     entries: list[Entry]
+    max_round_number: int | None = None  # that may open: a restore from the archive would skip it

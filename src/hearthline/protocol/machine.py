@@ -125,7 +125,7 @@ class StateMachine:
                 )
                 self._final_tree_view = self._round.build_tree_view()
                 self._final_round, self._round = self._round, None
-        elif pool.get_opening_blocker() is None:
+        elif self._can_open_round(batch.max_round_number):
             self._round = Round(self.pool_id, self.spec, self._secret, pool)
             pool.advance_round_number()
         number = self._round.number if self._round else pool.next_round_number
@@ -176,11 +176,15 @@ class StateMachine:
         """Return the serialized state between rounds, or None while a round is open."""
         return None if self._round else msgspec.msgpack.encode(self.pool)
 
-    def get_tick_interval_ms(self) -> int:
+    def count_undisclosed_batches(self) -> int:
+        """Return the most held-out batches that the open round can still take."""
+        return self._round.count_undisclosed_batches() if self._round else 0
+
+    def get_tick_interval_ms(self, max_round_number: int | None = None) -> int:
         """Return how long after the last batch an empty batch is due."""
         interval_ms = self._get_idle_interval_ms()
         if self._round is None:
-            return interval_ms if self.pool.get_opening_blocker() else 0
+            return 0 if self._can_open_round(max_round_number) else interval_ms
         remaining_ms = self._round.next_deadline_ms + 1 - self.time_ms
         if remaining_ms < -FAST_TICK_DURATION_MS:
             return interval_ms
@@ -279,6 +283,10 @@ class StateMachine:
     def get_down_storage_nodes(self) -> tuple[str, ...]:
         """Return the storage nodes without a recent heartbeat."""
         return self.pool.storage_health.get_down_nodes(self.parameters.storage_timeout_ms)
+
+    def _can_open_round(self, max_round_number: int | None) -> bool:
+        is_archived = max_round_number is None or self.pool.next_round_number <= max_round_number
+        return is_archived and self.pool.get_opening_blocker() is None
 
     def _get_status_key(self) -> tuple[object, ...]:
         pool, round_ = self.pool, self._round

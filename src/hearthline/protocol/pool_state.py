@@ -7,7 +7,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.protocol import entries
-from hearthline.protocol.batch_usage import BatchUsage, LostBatches
+from hearthline.protocol.batch_usage import BatchUsage
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import (
@@ -94,8 +94,7 @@ class PoolState(msgspec.Struct, kw_only=True):
             used_count = usage.get_used_count(segment) + skipped_count
             usage.raise_used_counts({segment.held_out_root: used_count})
             count -= skipped_count
-        if count:
-            usage.lost_batches.append(LostBatches(count, {}))
+        usage.lost_batch_count += count
 
     def get_slow_storage_nodes(self) -> tuple[str, ...]:
         """Return the storage nodes whose link is slow."""
@@ -194,7 +193,8 @@ class PoolState(msgspec.Struct, kw_only=True):
             case entries.SkipRounds():
                 self._skip_rounds(entry.next_round_number)
             case entries.SkipMixedBatches():
-                self.batch_usage.skip_mixed_batches(self.data, entry.batch_count)
+                roots = (segment.held_out_root for segment in self.data[1:])
+                self.batch_usage.raise_used_counts(dict.fromkeys(roots, entry.batch_count))
         return None
 
     def _set_parameters(self, entry: entries.SetParameters) -> Refusal | None:
@@ -229,7 +229,8 @@ class PoolState(msgspec.Struct, kw_only=True):
 
     def _add_data(self, segment: DataSegment) -> None:
         if all(segment.held_out_root != known.held_out_root for known in self.data):
-            self.batch_usage.add_segment(segment, self.data)
+            usage = self.batch_usage
+            usage.raise_used_counts({segment.held_out_root: usage.lost_batch_count})
             self.data += (segment,)
             self.progress.defer_plateau(self.parameters)
 

@@ -69,7 +69,7 @@ class Bucket:
 
     async def upload_blob(self, path: Path, digest: Digest, round_number: int) -> None:
         """Store the file at `path`. The request's signature covers its bytes."""
-        with _convert_errors():
+        with convert_errors():
             if round_number:
                 await self._store.put_async(f"rounds/{round_number}/{digest}", b"")
             part_size = max(_MIN_PART_SIZE, path.stat().st_size // _MAX_PART_COUNT + 1)
@@ -106,14 +106,14 @@ class Bucket:
 
     async def read_object(self, key: str, offset: int, end: int) -> AsyncGenerator[bytes, None]:
         """Yield the bytes from `offset` to `end` of the object `key`."""
-        with _convert_errors():
+        with convert_errors():
             response = await self._store.get_async(key, options={"range": (offset, end)})
             async for chunk in response.stream(_READ_SIZE):
                 yield bytes(chunk)
 
     async def list_round_numbers(self) -> list[int]:
         """Return the rounds of which the bucket holds updates."""
-        with _convert_errors():
+        with convert_errors():
             result = await self._store.list_with_delimiter_async("rounds")
         numbers = map(_parse_round_number, result["common_prefixes"])
         return [number for number in numbers if number is not None]
@@ -125,7 +125,7 @@ class Bucket:
             await self._delete_object(_build_key(marker.rpartition("/")[2], round_number))
             await self._delete_object(marker)
 
-        with _convert_errors():
+        with convert_errors():
             prefix = f"rounds/{round_number}"
             async for page in obstore.list(self._store, prefix, chunk_size=_CONCURRENT_DELETIONS):
                 await asyncio.gather(*(delete_update(item["path"]) for item in page))
@@ -142,7 +142,7 @@ class Bucket:
 
     async def _list_objects(self, digest: Digest) -> dict[str, int]:
         """Return the size of each object of `digest` by its key, the latest object first."""
-        with _convert_errors():
+        with convert_errors():
             items = await obstore.list(self._store, f"blobs/{digest}").collect_async()
         items = [item for item in items if _parse_round_number(item["path"]) is not None]
         items.sort(key=lambda item: item["last_modified"], reverse=True)
@@ -180,7 +180,7 @@ def _parse_round_number(key: str) -> int | None:
 
 
 @contextlib.contextmanager
-def _convert_errors() -> Iterator[None]:
+def convert_errors() -> Iterator[None]:
     """The message omits the server's text, which may name the access key; the cause has it."""
     try:
         yield

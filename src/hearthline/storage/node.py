@@ -2,8 +2,8 @@
 
 import asyncio
 import contextlib
+import functools
 import logging
-import secrets
 from collections.abc import Callable
 from pathlib import Path
 from typing import TypeVar
@@ -36,7 +36,6 @@ from hearthline.service.application import ADMISSION_QUEUES
 from hearthline.service.relay import LongPollQuery
 from hearthline.storage import timing
 from hearthline.storage.archive import Archiver
-from hearthline.storage.bucket import Bucket
 from hearthline.storage.candidates import CandidateCollector
 from hearthline.storage.context import NodeContext
 from hearthline.storage.former_processes import merge_former_stores
@@ -46,6 +45,8 @@ from hearthline.storage.ingress import Ingress
 from hearthline.storage.joins import MeanJoiner
 from hearthline.storage.limits import ConcurrencyLimit, convert_token_refusal, wait_for_coordinator
 from hearthline.storage.link_probes import LINK_PROBE_PATH, LinkMonitor
+from hearthline.storage.log_archive import LogArchiveService
+from hearthline.storage.log_bucket import LogBucket
 from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
 from hearthline.storage.probes import ProbeReceiver
@@ -109,9 +110,8 @@ class _RevealQuery(msgspec.Struct, frozen=True):
 class StorageServer:
     """Connects the parts of one node."""
 
-    def __init__(self, context: NodeContext, bucket: Bucket | None) -> None:
+    def __init__(self, context: NodeContext, bucket: LogBucket | None) -> None:
         self._context = context
-        self._instance_id = secrets.token_hex(16)
         self._round_file = RoundFile(context)
         self._heartbeats = HeartbeatLogger(context, self._round_file.round_number)
         self._ingress = ingress = Ingress(context, self._heartbeats)
@@ -128,6 +128,7 @@ class StorageServer:
         self._repairer = Repairer(context, replicator)
         self._scrubber = Scrubber(context.store, self._repairer)
         self._archiver = Archiver(context, bucket, self._repairer) if bucket else None
+        self._log_archive = LogArchiveService(context, bucket, self._round_file)
         self._restore_limit = RestoreLimit(context.store.disk)
         self._locator = UpdateLocator(context)
         self._search_limit = ConcurrencyLimit(MAX_RECORD_SEARCHES, "searches for a restored blob")
@@ -163,6 +164,7 @@ class StorageServer:
         )
         home = HomeService(self._context, self._replicator, self._heartbeats, self._ingress)
         home.add_routes(application)
+        self._log_archive.add_routes(application)
         application[ADMISSION_QUEUES].update(self._ingress.admission_queues)
         store, registry = self._context.store, application[service.METRICS_REGISTRY]
         gauges: list[tuple[str, str, Callable[[], float]]] = [
@@ -176,6 +178,8 @@ class StorageServer:
         if archiver := self._archiver:
             description = "Consecutive failures to move blobs to the object store."
             gauges.append(("archive_failures", description, lambda: archiver.failure_count))
+            description, mirror = "The same for the log archive.", self._log_archive
+            gauges.append(("log_archive_failures", description, lambda: mirror.failure_count))
         for name, description, get_value in gauges:
             gauge = Gauge(f"hearthline_storage_{name}", description, registry=registry)
             gauge.set_function(get_value)
@@ -186,8 +190,11 @@ class StorageServer:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._context.store.disk.monitor_health())
             tasks.create_task(retry_refusals(self._context.follow_status, "follow the status"))
+            tasks.create_task(self._log_archive.mirror_objects())
             await self._context.wait_for_status()
             reachability = ReachabilityMonitor(self._context, self._heartbeats)
+            scrub = functools.partial(self._log_archive.scrub_objects, self._repairer.is_pool_idle)
+            tasks.create_task(retry_refusals(scrub, "scrub the log archive"))
             for run_loop in (
                 self._heartbeats.send_heartbeats,
                 self._round_file.record_rounds,
@@ -246,7 +253,6 @@ class StorageServer:
             "name": self._context.name,
             "round_number": self._context.status.round_number,
             "highest_round_number": self._round_file.round_number,
-            "instance_id": self._instance_id,
             "phase": self._context.status.phase,
             "is_connected": self._heartbeats.is_connected,
             "blob_count": store.blob_count,
@@ -383,7 +389,7 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
     """Run the storage node `name` of `pool` until cancelled."""
     config = pool.config
     addresses, token = config.get_storage_config(name), pool.get_storage_token(name)
-    bucket = Bucket(config.object_store, pool.pool_id) if config.object_store else None
+    bucket = LogBucket(config.object_store, pool.pool_id) if config.object_store else None
     async with contextlib.AsyncExitStack() as stack:
         directory = data_directory or pool.get_node_directory(name)
         stack.enter_context(lock_directory(directory))

@@ -2,20 +2,29 @@
 
 import functools
 from contextlib import suppress
+from pathlib import Path
 
 from hearthline.pool.files import remove_temporary_files, write_atomically
 from hearthline.storage.context import NodeContext
+
+_FILE_NAME = "round-number"
+
+
+def read_round_number(node_directory: Path) -> int:
+    """Return the highest round that the node has seen; 0 without an intact file."""
+    with suppress(OSError, ValueError):
+        return int((node_directory / _FILE_NAME).read_bytes())
+    return 0
 
 
 class RoundFile:
     """Keeps `round_number` across restarts. Blobs do not show it: an empty round stores none."""
 
     def __init__(self, context: NodeContext) -> None:
-        self.round_number = 0
+        self.round_number = read_round_number(context.store.directory)
         self._context = context
-        self._path = context.store.directory / "round-number"
-        with suppress(OSError, ValueError):  # like a node with an empty disk
-            self.round_number = int(self._path.read_bytes())
+        self._path = context.store.directory / _FILE_NAME
+        with suppress(OSError):
             remove_temporary_files(self._path.parent)
 
     async def record_rounds(self) -> None:

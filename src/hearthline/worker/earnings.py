@@ -68,7 +68,7 @@ class EarningsTracker:
         if status.lost_rounds == self._lost_rounds:
             return
         for first, last in sorted(set(status.lost_rounds) - set(self._lost_rounds)):
-            _logger.warning("the pool restored a backup: rounds %d to %d are lost", first, last)
+            _logger.warning("the pool was restored: rounds %d to %d are lost", first, last)
         await self._fetch_account()
         self._lost_rounds = status.lost_rounds
         _logger.info("after the restore, this key has %s", describe_account(self.account))

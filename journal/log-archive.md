@@ -1,0 +1,69 @@
+# A restore from the log's archive
+
+## The problem
+
+A pool that lost its coordinators' disks lost every round since the last manual backup. The restore then [inferred](backup.md) what those rounds had
+disclosed, from the wall clock, storage nodes' instance IDs and `usage-limits.json`. That took eight steps and three options, and caused 36 bugs. Three were
+open, and none could be fixed by more inference: an outdated `usage-limits.json` has the same bytes as a current one.
+
+## What to archive
+
+Sizes are from simulated rounds of 1,000 workers and 30 validators, with zlib at level 1.
+
+| Option | Per round | Result |
+|---|---|---|
+| Log segments and checkpoints | 2.5 MB of entries, most of them at the reveal deadline | Not built. The uploads would fall between the deadline and finality. A restore would replay a round only to discard it, and would need the rules of the release that wrote it. |
+| A checkpoint, and only the operator's entries after it | | Not built. An entry's outcome can depend on the open round. |
+| The state without its open round, and each final record | 531 kB for the record (1.7 MB raw); the state of 400 kB replaces its predecessor | Chosen. The event loop spends 2 ms on the state; compression takes 22 ms in a thread. |
+
+Anyone can set a payout address at any time, so addresses have their own small object. Uploading the state for each would have let anonymous
+keys cause two uploads a second.
+
+## What waits
+
+The first plan was an `Archived(index)` entry, without which a round cannot close its commits. That adds a cause of extensions to the deadline rules, and an
+entry to every simulation. Two gates outside the rounds give the same bound:
+
+- Held-out text leaves a coordinator through one endpoint. It waits until a state with the round's opening is archived.
+- Each batch of the log carries the last round that may open, which is the `next_round_number` of the writer's last archived state.
+
+If the latest state has `next_round_number` M, no round after M has opened, and M has served no batch. A restore skips to M + 1, and marks the open round's
+batches as used in every segment. That wastes at most one round's batches per segment, and does not depend on how rounds draw them.
+
+The upload starts 2 s after a round ends, or after a quarter of a shorter commit window, so that clients fetch the model first. Both gates are open long
+before they are reached. Every coordinator uploads the state for its own gates, so none must learn from the log what another has stored. A writer that alone
+cannot reach storage asks its peers; without that, one bad route would stop the pool.
+
+A repeated request finds its change in the log, and would be acknowledged without any entry. So `pool set` without a change, a known address, a known
+retirement and the download of a settlement wait too. Only an entry that changes the storage nodes' URLs is exempt, because it is the way out of an outage.
+
+## Where
+
+Objects are named `SLOT.VERSION`, and a node keeps the highest version of each slot. There is no deletion request, and a late write is harmless. A state's
+version is (next round, final round, storage version, log index). A restore raises the storage version, so no epoch was needed. Coordinators that start
+with empty disks find a higher version, and stop before round 1 instead of overwriting it.
+
+Writes go to the first `replica_count` hosts of one ranking, and need the write quorum of a reveal. Requiring a complete copy on each of them would stop
+commands while a substitute is filled, so only new objects need the quorum, and a background pass copies the rest. A restore takes the union of all nodes, and
+refuses if the hosts that are silent or empty could form a write quorum, or if a node has seen a round beyond the state.
+
+Requests are signed with the pool key. The peer token would not do: a node that restarts without coordinators does not have it.
+
+Storage nodes copy objects to the bucket, because only they have its credentials. They delay their answer for that, but not while the bucket fails. A
+mandatory bucket would make a restore from it exact in every case, and would stop the pool in each of its outages, which rounds survive today.
+
+Each upload lists all slots, about 35 bytes per round. At 100,000 rounds, that needs paging or packs of rounds.
+
+## Without the archive
+
+A backup still covers the loss of storage. Its restore no longer infers: the operator gives the last round, and either states that the parameters were not raised, or
+loses 65 batches per round. That bound counts from round 1, not from the backup, because a lost history may itself have been restored from an older backup and
+have skipped as much. This deleted `usage-limits.json`, restore points, the rewriting of a backup's manifest, the bound from its age, and the shares of `LostBatches`.
+
+## What went wrong
+
+- Rounds were first named by number. In a test, coordinators and storage both started empty, ran past the backup's round, and archived that fork; the restore of
+  the backup preferred it. A round's slot now has its digest, and an archive that contradicts the backup is ignored.
+- Two restores of backups with a falling `--last-opened-round` made the status version fall, so that running clients ignored the pool. The manual now asks for the
+  highest round that an earlier restore printed too.
+- The archive may use a storage disk's reserve. Otherwise a full disk would block the round with which a lower `retention_rounds` applies.

@@ -1,0 +1,208 @@
+"""Reads the log archive on storage nodes, and writes it to a write quorum of their hosts."""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Sequence
+from typing import Any, ClassVar, TypeVar
+
+import aiohttp
+import msgspec
+
+from hearthline.client.failover import REQUEST_ERRORS, cancel_task
+from hearthline.client.storage_transport import StorageTransport, split_buffer
+from hearthline.pool.log_archive import (
+    STATE_SLOT,
+    ObjectCipher,
+    ObjectName,
+    select_latest_versions,
+)
+from hearthline.protocol.crypto import (
+    Signable,
+    compute_digest,
+    derive_signing_key,
+    hash_tagged,
+    sign_message,
+)
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
+from hearthline.protocol.parameters import compute_write_quorum
+from hearthline.timing import ABANDON_TIMEOUT_S, LOG_CYCLE_S, REQUEST_TIMEOUT_S
+
+ResultT = TypeVar("ResultT")
+
+LOG_ARCHIVE_PATH = "/internal/v1/log-archive"
+ARCHIVE_SIGNATURE_HEADER = "Hearthline-Archive-Signature"
+
+_SPARE_HOST_COUNT = 2  # that are listed beyond `replica_count`, to replace failed holders
+_MIN_BYTES_PER_S = 100_000  # below which an upload times out
+_READ_TIMEOUT = aiohttp.ClientTimeout(sock_connect=REQUEST_TIMEOUT_S, sock_read=ABANDON_TIMEOUT_S)
+
+
+class ArchiveRequest(Signable, frozen=True):
+    """Authorizes one request. A node verifies it with `pool_key`, even without a coordinator.
+
+    It is signed for the empty pool ID, because a restore knows only the secret.
+    """
+
+    domain: ClassVar[str] = "log-archive"
+    method: str
+    name: str  # empty for a listing
+    body_digest: str  # empty without a body
+
+
+class ArchiveListing(msgspec.Struct, frozen=True):
+    """What one storage node holds and knows."""
+
+    node_name: str
+    versions: dict[str, str]  # by slot
+    round_number: int  # the highest that the node has seen
+    storage_urls: dict[str, str] = {}  # by node name
+
+
+class ArchiveClient:
+    """Sends single, signed requests to the nodes of `storage`."""
+
+    def __init__(self, storage: StorageTransport, secret: bytes) -> None:
+        self.storage = storage
+        self.cipher = ObjectCipher(secret)
+        self._signing_key = derive_signing_key(secret)
+
+    async def list_objects(self, node_name: str) -> ArchiveListing:
+        """Return the listing of the node `node_name`."""
+        options = self._build_options("GET", "")
+        return await self.storage.send_request(
+            node_name, "GET", LOG_ARCHIVE_PATH, ArchiveListing, timeout=_READ_TIMEOUT, **options
+        )
+
+    async def read_object(self, node_name: str, name: ObjectName) -> bytes:
+        """Return the encrypted object `name`."""
+        path, options = f"{LOG_ARCHIVE_PATH}/{name}", self._build_options("GET", str(name))
+        async with self.storage.open_response(
+            node_name, "GET", path, timeout=_READ_TIMEOUT, **options
+        ) as response:
+            return await response.read()
+
+    async def write_object(self, node_name: str, name: ObjectName, data: bytes) -> None:
+        """Return once the node has fsynced `data`, or a higher version of its slot."""
+        digest = await asyncio.to_thread(compute_digest, data)
+        options = self._build_options("PUT", str(name), digest)
+        options["headers"]["Content-Length"] = str(len(data))
+        options["data"] = split_buffer(data)
+        options["timeout"] = aiohttp.ClientTimeout(REQUEST_TIMEOUT_S + len(data) / _MIN_BYTES_PER_S)
+        path = f"{LOG_ARCHIVE_PATH}/{name}?body_digest={digest}"
+        await self.storage.send_request(node_name, "PUT", path, type(None), **options)
+
+    def _build_options(self, method: str, name: str, body_digest: str = "") -> dict[str, Any]:
+        message = sign_message(self._signing_key, "", ArchiveRequest(method, name, body_digest))
+        return {"headers": {ARCHIVE_SIGNATURE_HEADER: message.signature}}
+
+
+class ArchiveWriter:
+    """Writes to the first `replica_count` hosts of a fixed ranking that answer."""
+
+    def __init__(self, client: ArchiveClient, replica_count: int) -> None:
+        self.replica_count = replica_count
+        self._client = client
+        self._versions: dict[str, dict[str, str]] = {}  # by node name, in the order of the ranking
+        self._failed_names: set[str] = set()
+
+    @property
+    def write_quorum(self) -> int:
+        """The number of hosts that must hold an object."""
+        return compute_write_quorum(self.replica_count, self._client.storage.placement.host_count)
+
+    async def list_holders(self) -> dict[str, str]:
+        """Choose the nodes of the following writes, and return the latest version of each slot."""
+        storage = self._client.storage
+        avoided_names = self._failed_names | storage.health.down_names
+        ranking = storage.placement.rank_nodes(hash_tagged("log-archive"))
+        names = storage.placement.spread_nodes(sorted(ranking, key=avoided_names.__contains__))
+        names.sort(key=avoided_names.__contains__)
+
+        async def list_versions(name: str) -> dict[str, str]:
+            if (listing := await self._client.list_objects(name)).node_name != name:
+                raise RefusedError(ErrorCode.UNAVAILABLE, f"its URL leads to {listing.node_name}")
+            return listing.versions
+
+        names = names[: self.replica_count + _SPARE_HOST_COUNT]
+        self._versions = await self._call_quorum(list_versions, names, self.write_quorum)
+        return self._list_latest_versions()
+
+    def reset_failures(self) -> None:
+        """Stop avoiding the nodes whose last request has failed."""
+        self._failed_names.clear()
+
+    def count_copies(self, name: ObjectName) -> int:
+        """Return how many of the listed nodes hold `name`, or a higher version of its slot."""
+        return sum(self._has_object(node_name, name) for node_name in self._versions)
+
+    async def store_object(self, name: ObjectName, content: bytes) -> None:
+        """Encrypt `content`, and return once a write quorum holds it."""
+        data = await asyncio.to_thread(self._client.cipher.encrypt_object, name, content)
+        await self._call_quorum(
+            lambda node_name: self._write_object(node_name, name, data),
+            list(self._versions)[: self.replica_count],
+            self.write_quorum,
+        )
+
+    async def repair_copies(self, may_continue: Callable[[], bool]) -> None:
+        """Copy each listed object to the holders that lack it, and the state last."""
+        names = [ObjectName(*item) for item in self._list_latest_versions().items()]
+        for name in sorted(names, key=lambda item: item.slot == STATE_SLOT):
+            if (targets := self._list_lacking_holders(name)) and may_continue():
+                sources = [item for item in self._versions if self._has_object(item, name)]
+                if (data := await self._read_intact_object(sources, name)) is not None:
+                    await asyncio.gather(*(self._write_object(key, name, data) for key in targets))
+
+    async def _read_intact_object(self, sources: Sequence[str], name: ObjectName) -> bytes | None:
+        for node_name in sources:
+            try:
+                data = await self._client.read_object(node_name, name)
+                await asyncio.to_thread(self._client.cipher.decrypt_object, name, data)
+                return data
+            except (*REQUEST_ERRORS, HearthlineError):  # a higher version may have replaced it
+                continue
+        return None
+
+    def _list_latest_versions(self) -> dict[str, str]:
+        return select_latest_versions(
+            ObjectName(*item) for versions in self._versions.values() for item in versions.items()
+        )
+
+    def _has_object(self, node_name: str, name: ObjectName) -> bool:
+        return self._versions[node_name].get(name.slot, "") >= name.version
+
+    def _list_lacking_holders(self, name: ObjectName) -> list[str]:
+        holders = list(self._versions)[: self.replica_count]
+        return [node_name for node_name in holders if not self._has_object(node_name, name)]
+
+    async def _write_object(self, node_name: str, name: ObjectName, data: bytes) -> None:
+        await self._client.write_object(node_name, name, data)
+        self._versions[node_name][name.slot] = name.version
+
+    async def _call_quorum(
+        self, call: Callable[[str], Awaitable[ResultT]], names: Sequence[str], min_count: int
+    ) -> dict[str, ResultT]:
+        """Return at least `min_count` results in the order of `names`; cancel the slowest calls."""
+        results: dict[str, ResultT] = {}
+        failures: list[str] = []
+
+        async def call_node(name: str) -> None:
+            try:
+                results[name] = await call(name)
+                self._failed_names.discard(name)
+            except REQUEST_ERRORS as error:
+                failures.append(f"{name}: {str(error) or type(error).__name__}")
+                self._failed_names.add(name)
+
+        pending = {asyncio.create_task(call_node(name)) for name in names}
+        try:
+            while pending and len(results) < min_count <= len(results) + len(pending):
+                _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            if pending:
+                await asyncio.wait(pending, timeout=LOG_CYCLE_S)
+        finally:
+            for task in pending:
+                cancel_task(task)
+        if len(results) < min_count:
+            message = f"the archive needs {min_count} storage host(s) ({'; '.join(failures)})"
+            raise RefusedError(ErrorCode.UNAVAILABLE, message)
+        return {name: results[name] for name in names if name in results}

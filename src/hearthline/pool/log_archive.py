@@ -1,0 +1,123 @@
+"""The objects of the log archive: their names, their encryption, and a directory that holds them.
+
+An object is named `SLOT.VERSION`. A store keeps only the highest version of each slot, so writers
+never delete, and a delayed write cannot undo a later one. See journal/log-archive.md.
+"""
+
+import os
+import re
+import threading
+import zlib
+from collections.abc import Iterable
+from contextlib import suppress
+from pathlib import Path
+from typing import NamedTuple
+
+from blake3 import blake3
+from cryptography.exceptions import InvalidTag
+from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
+
+from hearthline.pool.files import remove_temporary_files, sync_path, write_atomically
+from hearthline.protocol.crypto import derive_seed
+from hearthline.protocol.errors import HearthlineError
+
+LOG_ARCHIVE_DIRECTORY = "log-archive"
+STATE_SLOT = "state"
+ADDRESSES_SLOT = "addresses"
+FIRST_VERSION = "0"  # also the only version of an immutable object
+
+_NAME_PATTERN = re.compile(r"([a-z][a-z0-9-]{0,99})\.([0-9-]{1,99})")
+_FORMAT_VERSION = b"\x01"
+_NONCE_SIZE = 12
+_DIGEST_SIZE = 32
+
+
+class ObjectName(NamedTuple):
+    """The versions of one `slot` sort as text."""
+
+    slot: str
+    version: str = FIRST_VERSION
+
+    def __str__(self) -> str:
+        return f"{self.slot}.{self.version}"
+
+
+def format_version(*numbers: int) -> str:
+    """Return a version that sorts like the tuple `numbers`."""
+    return "-".join(f"{number:020}" for number in numbers)
+
+
+def parse_object_name(text: str) -> ObjectName | None:
+    """Return the name in `text`, or None if it is not an object's name."""
+    return ObjectName(match[1], match[2]) if (match := _NAME_PATTERN.fullmatch(text)) else None
+
+
+def select_latest_versions(names: Iterable[ObjectName]) -> dict[str, str]:
+    """Return the highest version of each slot in `names`."""
+    return dict(sorted(names))
+
+
+class ObjectCipher:
+    """Compresses and encrypts objects under a key that derives from the pool's `secret`."""
+
+    def __init__(self, secret: bytes) -> None:
+        self._cipher = ChaCha20Poly1305(bytes.fromhex(derive_seed(secret, "log-archive")))
+
+    def encrypt_object(self, name: ObjectName, content: bytes) -> bytes:
+        """Return the stored form of `content`, which is valid only under `name`."""
+        nonce, compressed = os.urandom(_NONCE_SIZE), zlib.compress(content, 1)
+        return _FORMAT_VERSION + nonce + self._cipher.encrypt(nonce, compressed, str(name).encode())
+
+    def decrypt_object(self, name: ObjectName, data: bytes) -> bytes:
+        """Return the content of `data`; raise if it is modified, renamed or of another pool."""
+        if data[:1] != _FORMAT_VERSION:
+            raise HearthlineError(f"archive object {name} is corrupt, or of a later release")
+        nonce, ciphertext = data[1 : 1 + _NONCE_SIZE], data[1 + _NONCE_SIZE :]
+        try:
+            return zlib.decompress(self._cipher.decrypt(nonce, ciphertext, str(name).encode()))
+        except (InvalidTag, ValueError) as error:
+            raise HearthlineError(
+                f"archive object {name} is corrupt, or of another pool"
+            ) from error
+
+
+class ObjectDirectory:
+    """The objects in `node_directory`. Each file starts with the digest of its remainder."""
+
+    def __init__(self, node_directory: Path) -> None:
+        self._path = node_directory / LOG_ARCHIVE_DIRECTORY
+        self._lock = threading.Lock()  # a listing during a replacement could miss both versions
+
+    def prepare_directory(self) -> None:
+        """Create the directory, and delete the files of interrupted writes."""
+        self._path.mkdir(exist_ok=True)
+        sync_path(self._path.parent)
+        remove_temporary_files(self._path)
+
+    def list_versions(self) -> dict[str, str]:
+        """Return the highest version of each slot."""
+        with self._lock:
+            return select_latest_versions(self._list_names())
+
+    def read_object(self, name: ObjectName) -> bytes | None:
+        """Return the object `name`, or None if it is missing or corrupt."""
+        with suppress(FileNotFoundError):
+            content = (self._path / str(name)).read_bytes()
+            if blake3(data := content[_DIGEST_SIZE:]).digest() == content[:_DIGEST_SIZE]:
+                return data
+        return None
+
+    def write_object(self, name: ObjectName, data: bytes) -> None:
+        """Durably store `data`, and then delete all but the highest version of its slot."""
+        write_atomically(self._path / str(name), blake3(data).digest() + data, 0o600)
+        with self._lock:
+            for outdated in sorted(self._list_names(name.slot))[:-1]:
+                self.delete_object(outdated)
+
+    def delete_object(self, name: ObjectName) -> None:
+        """Delete the object `name`, if it exists."""
+        (self._path / str(name)).unlink(missing_ok=True)
+
+    def _list_names(self, slot: str = "*") -> list[ObjectName]:
+        names = (parse_object_name(path.name) for path in self._path.glob(f"{slot}.*"))
+        return [name for name in names if name]

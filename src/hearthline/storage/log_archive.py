@@ -1,0 +1,179 @@
+"""Stores a copy of the log archive, which the node cannot decrypt, and mirrors it to the bucket."""
+
+import asyncio
+import logging
+from collections.abc import Callable
+from functools import partial
+
+import msgspec
+from aiohttp import web
+
+from hearthline import service
+from hearthline.client.concurrency import Notifier
+from hearthline.client.log_archive import (
+    ARCHIVE_SIGNATURE_HEADER,
+    LOG_ARCHIVE_PATH,
+    ArchiveListing,
+    ArchiveRequest,
+)
+from hearthline.client.retries import compute_backoff_s
+from hearthline.pool.log_archive import (
+    ADDRESSES_SLOT,
+    STATE_SLOT,
+    ObjectDirectory,
+    ObjectName,
+    parse_object_name,
+    select_latest_versions,
+)
+from hearthline.protocol.crypto import Signature, Signed, compute_digest, is_signature_valid
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.storage import timing
+from hearthline.storage.context import NodeContext
+from hearthline.storage.log_bucket import LogBucket
+from hearthline.storage.round_file import RoundFile
+from hearthline.storage.scrub import BYTES_PER_S
+from hearthline.timing import ABANDON_TIMEOUT_S, CHECK_INTERVAL_S, RESEND_TIMEOUT_S
+
+_logger = logging.getLogger(__name__)
+
+
+class LogArchiveService:
+    """Serves the holder of the pool's secret. It needs no coordinator, so a restore can read it."""
+
+    def __init__(
+        self, context: NodeContext, bucket: LogBucket | None, round_file: RoundFile
+    ) -> None:
+        self.failure_count = 0  # of consecutive copies to the bucket
+        self._context = context
+        self._disk = context.store.disk
+        self._bucket = bucket
+        self._round_file = round_file
+        self._directory = ObjectDirectory(context.store.directory)
+        self._directory.prepare_directory()
+        self._write_count = 1  # the objects from before the start count as one write
+        self._mirrored_count = 0
+        self._is_mirror_slow = False
+        self._notifier = Notifier()
+
+    def add_routes(self, application: web.Application) -> None:
+        """Add the archive's endpoints to `application`."""
+        application.router.add_get(LOG_ARCHIVE_PATH, self._list_objects)
+        application.router.add_get(LOG_ARCHIVE_PATH + "/{name}", self._get_object)
+        application.router.add_put(LOG_ARCHIVE_PATH + "/{name}", self._put_object)
+
+    async def scrub_objects(self, is_pool_idle: Callable[[], bool]) -> None:
+        """Delete corrupt objects, which a coordinator then replaces, until cancelled."""
+        while True:
+            for item in (await self._disk.run_read(self._directory.list_versions)).items():
+                while not is_pool_idle():
+                    await asyncio.sleep(CHECK_INTERVAL_S)
+                data = await self._read_object(ObjectName(*item))
+                await asyncio.sleep(len(data or b"") / BYTES_PER_S)
+            await asyncio.sleep(timing.SCRUB_INTERVAL_S)
+
+    async def mirror_objects(self) -> None:
+        """Copy each new object to the bucket, if there is one, until cancelled."""
+        while self._bucket is not None:
+            await self._notifier.wait_until(lambda: self._mirrored_count < self._write_count)
+            write_count = self._write_count
+            try:
+                await self._update_bucket(self._bucket)
+            except RefusedError as error:
+                _logger.error("cannot copy the log archive to the bucket: %s", error.__cause__)
+                self.failure_count, self._is_mirror_slow = self.failure_count + 1, True
+                self._notifier.notify_all()
+                await asyncio.sleep(compute_backoff_s(self.failure_count, RESEND_TIMEOUT_S))
+            else:
+                self._mirrored_count, self.failure_count = write_count, 0
+                self._is_mirror_slow = False
+                self._notifier.notify_all()
+
+    async def _update_bucket(self, bucket: LogBucket) -> None:
+        """Upload the state last, because it refers to the other objects."""
+        versions = await self._disk.run_read(self._directory.list_versions)
+        stored_names = await bucket.list_archive_objects()
+        stored_versions = select_latest_versions(stored_names)
+        for slot in sorted(versions, key=lambda item: (item == ADDRESSES_SLOT, item == STATE_SLOT)):
+            if stored_versions.get(slot, "") < (name := ObjectName(slot, versions[slot])).version:
+                if (data := await self._read_object(name)) is None:
+                    return await self._update_bucket(bucket)  # it was replaced or deleted
+                await bucket.write_archive_object(name, data)
+                stored_versions[slot] = name.version
+        for name in stored_names:
+            if name.version < stored_versions[name.slot]:
+                await bucket.delete_archive_object(name)
+
+    async def _read_object(self, name: ObjectName) -> bytes | None:
+        def read_object() -> bytes | None:
+            if (data := self._directory.read_object(name)) is None:
+                self._directory.delete_object(name)
+            return data
+
+        return await self._disk.run_operation(read_object, is_slow=True)
+
+    async def _list_objects(self, request: web.Request) -> web.Response:
+        self._check_signature(request)
+        versions = await self._disk.run_read(self._directory.list_versions)
+        context = self._context
+        return service.encode_response(
+            ArchiveListing(
+                context.name, versions, self._round_file.round_number, context.peers.urls
+            )
+        )
+
+    async def _get_object(self, request: web.Request) -> web.Response:
+        self._check_signature(request)
+        if (data := await self._read_object(name := _read_name(request))) is None:
+            raise RefusedError(ErrorCode.NOT_FOUND, f"archive object {name} is not here")
+        return web.Response(body=data)
+
+    async def _put_object(self, request: web.Request) -> web.Response:
+        """It may use the disk's reserve: lowering `retention_rounds` must work on a full disk."""
+        self._check_signature(request)
+        name, data = _read_name(request), await _read_body(request)
+        if await self._disk.run_operation(partial(compute_digest, data)) != _get_digest(request):
+            raise RefusedError(ErrorCode.MALFORMED, "the body does not match body_digest")
+        write_object = partial(self._directory.write_object, name, data)
+        await self._disk.run_operation(write_object, is_slow=True)
+        self._write_count = write_count = self._write_count + 1
+        self._notifier.notify_all()
+        # While the bucket fails, it lags instead of stopping the pool.
+        if self._bucket is not None and not await self._notifier.wait_until(
+            lambda: self._mirrored_count >= write_count or self._is_mirror_slow, RESEND_TIMEOUT_S
+        ):
+            self._is_mirror_slow = True
+        return service.encode_response(None)
+
+    def _check_signature(self, request: web.Request) -> None:
+        name = request.match_info.get("name", "")
+        body = ArchiveRequest(request.method, name, _get_digest(request))
+        try:
+            signature = msgspec.convert(request.headers.get(ARCHIVE_SIGNATURE_HEADER), Signature)
+            is_valid = is_signature_valid(
+                "", Signed(body, self._context.genesis.pool_key, signature)
+            )
+        except (msgspec.ValidationError, UnicodeError):
+            is_valid = False
+        if not is_valid:
+            message = f"the request is not signed with the secret of pool {self._context.pool_id}"
+            raise RefusedError(ErrorCode.UNAUTHORIZED, message)
+
+
+def _get_digest(request: web.Request) -> str:
+    return request.query.get("body_digest", "")
+
+
+def _read_name(request: web.Request) -> ObjectName:
+    if (name := parse_object_name(request.match_info["name"])) is None:
+        raise RefusedError(ErrorCode.MALFORMED, "the object's name is not SLOT.VERSION")
+    return name
+
+
+async def _read_body(request: web.Request) -> bytes:
+    chunks = []
+    try:
+        while chunk := await asyncio.wait_for(request.content.readany(), ABANDON_TIMEOUT_S):
+            chunks.append(chunk)
+    except (OSError, web.RequestPayloadError) as error:
+        raise RefusedError(ErrorCode.REQUEST_TIMEOUT, "the body is incomplete") from error
+    return b"".join(chunks)
