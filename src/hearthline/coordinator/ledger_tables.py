@@ -42,7 +42,8 @@ FROM (
         reward * (kind = 'validators' OR NOT :has_transfers) AS vested, 0 AS forfeited
     FROM results WHERE round_number = :round_number
     UNION ALL
-    SELECT key, coalesce(json_extract(transfer, '$.refunded'), 0), 0, 0, vested, forfeited
+    SELECT key, coalesce(json_extract(transfer, '$.refunded'), 0)
+        + coalesce(json_extract(transfer, '$.released'), 0), 0, 0, vested, forfeited
     FROM transfers WHERE round_number = :round_number
 ) AS parts GROUP BY key
 """

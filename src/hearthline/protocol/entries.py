@@ -18,7 +18,7 @@ Interval = tuple[Count, Count]  # the first and the last pool time
 
 
 class ReservationEntry(LogEntry, frozen=True):
-    """The ticket of a key that has no established slot."""
+    """A key's request for a slot."""
 
     message: Signed[Reservation]
 
@@ -152,6 +152,12 @@ class ConfirmStakes(LogEntry, frozen=True):
     keys: tuple[PublicKey, ...]
 
 
+class VetWorkers(LogEntry, frozen=True):
+    """Vet `keys` without an audit, for their next reservations. A vetted key is ignored."""
+
+    keys: tuple[PublicKey, ...]
+
+
 class AddData(LogEntry, frozen=True):
     """Append a data segment. A repeated segment is ignored."""
 
@@ -226,6 +232,7 @@ OperatorEntry = (
     | RegisterValidator
     | RetireValidator
     | ConfirmStakes
+    | VetWorkers
     | SkipMixedBatches
     | AddData
     | WithdrawData

@@ -139,7 +139,7 @@ class StateMachine:
         It changes no state, and batches may be applied between two slices.
         """
         if (round_ := self._round) and (attempt := round_.committees.attempt):
-            for _ in self._finality_cache.prepare_workers(self.pool, round_, attempt.updates):
+            for _ in self._finality_cache.prepare_workers(round_, attempt.updates):
                 yield  # with `yield from`, closing this iterator would close the cache's too
             if round_ is self._round and round_.committees.mean is not None:
                 round_.committees.build_results()
@@ -220,6 +220,8 @@ class StateMachine:
             stop_reason=None if is_training else pool.get_stop_reason(),
             spent_amount=pool.progress.spent_amount,
             pending_amount=pool.vesting.pending_amount,
+            deferred_amount=pool.vesting.deferred_amount,
+            fallback_round_count=pool.fallback.round_count,
             audit_warning=pool.audit_warning,
             lost_rounds=pool.lost_rounds,
             remaining_round_count=pool.remaining_round_count,
@@ -367,7 +369,7 @@ class StateMachine:
         assert self._round is not None
         match entry:
             case entries.ReservationEntry():
-                return self._round.submissions.add_reservation(entry.message)
+                return self._round.process_reservation(entry.message)
             case entries.CommitEntry():
                 return self._round.submissions.add_commit(entry)
             case entries.RevealEntry():

@@ -79,7 +79,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     ] = 800
 
     max_workers: Annotated[int, describe_setting("Commitments admitted per round.", 1, 10**6)] = (
-        25_000
+        120_000
     )
     reserved_percent: Annotated[
         int, describe_setting("Largest share of slots held for keys without vested pay.", 0, 100)
@@ -100,7 +100,7 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     replays_per_validator: Annotated[
         int,
         describe_setting(
-            "Shards that a validator replays per round. In-round audits add up to twice as many.",
+            "Earlier shards that a validator replays per round; the round's own come on top.",
             1,
             10_000,
         ),
@@ -114,6 +114,13 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     audit_tolerance: Annotated[
         float, Meta(description="Largest distance from a replay, relative to its norm.", ge=0, le=1)
     ] = 0.002
+    certification_size: Annotated[
+        int,
+        describe_setting("Samples per round that have only honest, present auditors.", 1, 10_000),
+    ] = 40
+    fallback_rounds: Annotated[
+        int, describe_setting("Rounds that merge only replayed updates after a false sample.")
+    ] = 20
     last_waived_round: Annotated[
         int, describe_setting("Last round whose audits pass without a replay; for lost models.", 0)
     ] = 0
@@ -140,7 +147,9 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     )
     full_reward_worker_count: Annotated[
         int,
-        describe_setting("Typical updates that earn all of round_reward; 0 is the capacity.", 0),
+        describe_setting(
+            "Typical updates that earn all of round_reward; 0: all that can be screened.", 0
+        ),
     ] = 0
     validator_percent: Annotated[
         int, describe_setting("Validators' share of round_reward, earned by their work.", 0, 100)

@@ -22,8 +22,10 @@ from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Stake
 from hearthline.protocol.rounds.established import EstablishedWorkers
+from hearthline.protocol.rounds.fallback import FallbackState
 from hearthline.protocol.rounds.slow_links import SlowLinks
 from hearthline.protocol.rounds.storage_health import StorageHealth
+from hearthline.protocol.scoring.decisions import FallbackReason
 from hearthline.protocol.scoring.measurements import Measurement, Reference
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
 from hearthline.protocol.training.stopping import TrainingProgress
@@ -69,6 +71,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     ticket_bits: int = 0  # the price that demand has set; `min_ticket_bits` applies if higher
     established: EstablishedWorkers = msgspec.field(default_factory=EstablishedWorkers)
     vesting: VestingLedger = msgspec.field(default_factory=VestingLedger)
+    fallback: FallbackState = msgspec.field(default_factory=FallbackState)
     audit_warning: str | None = None  # as of the last final round
     settled_rounds: list[int] = []  # the last round of each recorded settlement
 
@@ -134,7 +137,7 @@ class PoolState(msgspec.Struct, kw_only=True):
             return "a storage node to be registered"
         if self.awaits_validators:
             return "the validators to start; `hearthline pool resume` opens round 1 now"
-        if (stop_reason := self.get_stop_reason()) and not self.vesting.pending_amount:
+        if (stop_reason := self.get_stop_reason()) and not self.vesting.needs_audits:
             return f"the operator: {stop_reason}"
         count, quorum_size = len(self.get_active_validators()), self.parameters.quorum_size
         if count < quorum_size and any(stake.unconfirmed for stake in self.stakes.values()):
@@ -182,6 +185,8 @@ class PoolState(msgspec.Struct, kw_only=True):
                 return self.retire_validator(entry.key)
             case entries.ConfirmStakes():
                 return self._confirm_stakes(entry.keys)
+            case entries.VetWorkers():
+                self.established.vet_workers(entry.keys)
             case entries.AddData():
                 self._add_data(entry.segment)
             case entries.WithdrawData():
@@ -192,6 +197,8 @@ class PoolState(msgspec.Struct, kw_only=True):
                 return self._upgrade_protocol(entry)
             case entries.SkipRounds():
                 self._skip_rounds(entry.next_round_number)
+                # A lost round may have refuted a sample.
+                self.fallback.start_fallback(self.parameters, FallbackReason.RESTORE)
             case entries.SkipMixedBatches():
                 roots = (segment.held_out_root for segment in self.data[1:])
                 self.batch_usage.raise_used_counts(dict.fromkeys(roots, entry.batch_count))

@@ -26,6 +26,13 @@ from hearthline.protocol.ledger.refunds import RefundInputs
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.messages import Commit, HeaderStatement, Reveal
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring.decisions import (
+    DeferralReason,
+    FallbackReason,
+    NoWeightReason,
+    ReplayVerdict,
+    Standing,
+)
 from hearthline.protocol.scoring.measurements import (
     Measurement,
     Reference,
@@ -113,6 +120,10 @@ class RoundOpening(msgspec.Struct, frozen=True, kw_only=True):
     seed_digest: Digest  # hash_tagged("round-seed", RoundBody.seed)
     deadlines: Deadlines  # as published; only an outage moves them
     capacity: int  # slots for workers; 0 in a round that only audits
+    newcomer_capacity: int = 0  # the most of those that unvetted keys get
+    fallback_reason: FallbackReason | None = None  # from earlier rounds
+    fallback_round_count: int = 0  # with this one, that fall back for a failed audit or a restore
+    excluded_auditors: tuple[int, ...] = ()  # indexes of the `validators` that no sample draws
     ticket_bits: int  # the least difficulty of a ticket
     reward_budget: int  # the most that the round pays
     validators: tuple[PublicKey, ...]
@@ -180,6 +191,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     stop_reason: str | None  # why the pool no longer trains; it audits until no pay is pending
     spent_amount: int  # all rewards that were not forfeited
     pending_amount: int  # the part of `spent_amount` that has not vested
+    deferred_amount: int = 0  # claims that become rewards if their audits pass; not spent yet
+    fallback_round_count: int = 0  # further rounds that merge only replayed updates
     lost_rounds: tuple[tuple[int, int], ...]  # (first, last) of the rounds that restores skipped
     remaining_round_count: int  # rounds that the unused held-out data can still serve
     waiting_for: str | None
@@ -203,13 +216,19 @@ class UpdateResult(msgspec.Struct, frozen=True, gc=False):
     reveal: Reveal | None
     arrival_ms: int | None  # pool time of the reveal's last byte
     measurement: Measurement | None
-    has_false_row: bool  # a row check failed, and the committee confirmed it
+    has_false_row: bool  # the committee confirmed a failed row check, or two members had one
     scorers: tuple[int, ...]  # indexes into the round's validators whose reports were counted
     zero_reason: ZeroReason | None
-    credit: int  # the score after caps; it sets the weight, and the reward of a full shard
+    credit: int  # the score after caps; it sets the reward of a full shard
     weight: int
     reward: int  # pending until a `Transfer` settles it
     preview_digest: Digest | None = None  # of what the committee measured, if that was a preview
+    standing: Standing = Standing.UNVETTED
+    is_screened: bool = True  # it got row checks and a divergence
+    replay: ReplayVerdict | None = None  # if its own round replayed it
+    no_weight_reason: NoWeightReason | None = None  # set if it has credit but no weight
+    deferral_reason: DeferralReason | None = None  # if set, `reward` is 0
+    deferred_reward: int = 0  # a claim, until a `Transfer` releases it
 
 
 class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
@@ -227,7 +246,10 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     evaluation_loss: int | None  # of the model that the round started from
     commit_count: int
     reveal_count: int
-    accepted_count: int
+    accepted_count: int  # updates with weight
+    paid_count: int = 0  # updates with a reward, with or without weight
+    deferred_count: int = 0
+    fallback_reason: FallbackReason | None = None  # set if that took an eligible update's weight
     jury_count: int
     worker_reward: int
     validator_reward: int
@@ -240,6 +262,8 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
     abandon_reason: str | None = None  # set if the operator ended the round without scores or pay
     refunded_amount: int = 0
+    deferred_amount: int = 0  # of this round's updates
+    released_amount: int = 0  # deferred in earlier rounds
 
 
 class RoundBody(msgspec.Struct, frozen=True, kw_only=True):
@@ -256,8 +280,7 @@ class RoundBody(msgspec.Struct, frozen=True, kw_only=True):
     audits: list[AuditResult]
     transfers: list[Transfer]
     evidence: Evidence
-    # One bit per update, the highest first: its key had passed the audit of a full shard.
-    audited_key_mask: bytes = b""
+    vetted_keys: tuple[PublicKey, ...] = ()  # by the operator, since the previous final round
     refund_inputs: RefundInputs = msgspec.field(default_factory=RefundInputs)
 
 

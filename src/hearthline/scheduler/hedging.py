@@ -38,11 +38,14 @@ def count_auditors(audit: Audit) -> int:
     idle_ms = parameters.task_timeout_ms + 2 * audit.vote_spec.work_ms
     # An auditor that only answers other tasks is never idle.
     oldest_ms = registry.clock_ms - parameters.replays_per_validator * idle_ms
-    absent = {
-        validator
-        for validator in audit.awaited
-        if _compute_idle_ms(audit, validator) > idle_ms or audit.assigned_ms[validator] < oldest_ms
-    }
+    absent = set()
+    for validator in audit.awaited:
+        # Announced replays come first, and have no answer before the commits close.
+        count = registry.statistics[validator].announced_count if audit.request else 0
+        busy_ms = count * audit.vote_spec.work_ms
+        is_idle = _compute_idle_ms(audit, validator) > idle_ms + busy_ms
+        if is_idle or audit.assigned_ms[validator] < oldest_ms - busy_ms:
+            absent.add(validator)
     if audit.request is None and is_small_pool(parameters, len(registry.keys)):
         absent |= audit.awaited & registry.unresponsive  # the round waits for this audit
     return audit.count_missing(absent) if absent else 0

@@ -1,7 +1,6 @@
-"""A committee's agreement on one row per update. `decide_lock` says when it is reached."""
+"""A committee's agreement on one measurement per update. `decide_lock` says when it is reached."""
 
 import functools
-import itertools
 import math
 from abc import abstractmethod
 from collections.abc import Iterable, Set
@@ -17,13 +16,9 @@ from hearthline.protocol.committees.lock import Lock, compute_quorum, decide_loc
 from hearthline.protocol.committees.messages import Report, SumClaim, are_rows_valid, decode_rows
 from hearthline.protocol.committees.records import Answers
 from hearthline.protocol.committees.registry import OpenTask
-from hearthline.protocol.committees.reviews import (
-    apply_review,
-    get_tolerance,
-    list_inexact_conflicts,
-)
 from hearthline.protocol.committees.votes import Row, VoteResult, build_comparator
 from hearthline.protocol.crypto import Digest, Signed
+from hearthline.protocol.scoring.measurements import ScoringRules
 
 Rows = NDArray[np.int64]
 
@@ -36,26 +31,28 @@ def compute_medians(reports: Iterable[Rows]) -> Rows:
     return medians
 
 
-class Agreement(OpenTask):
-    """Compares measurements, or the row checks under the seeds of validator `checker`."""
+def build_exact_tolerance(rules: ScoringRules) -> Row:
+    """Return the tolerance of a measurement under which only its exact values can conflict."""
+    return tuple(limit and np.iinfo(np.int64).max for limit in rules.tolerance)
 
-    column_count: int  # of a report; the leading ones, which have a tolerance, are compared
+
+class Agreement(OpenTask):
+    """Disputes the exact values of measurements. Of a divergence, the median counts."""
+
+    column_count: int  # of a report, whose leading ones are a measurement
 
     def __init__(
         self,
         context: AttemptContext,
         disputes: Disputes,
         progress: Progress,
-        *,
         leaf_index: int,
         committee_index: int,
-        checker: int | None,
     ) -> None:
         super().__init__(context.registry, context.draws.iterate_committee(committee_index))
         self.leaf_index = leaf_index
         self.committee_index = committee_index
         self.members = context.draws.committees[committee_index]
-        self.checker = checker
         self.progress = progress
         self.updates: list[RevealedUpdate] = []
         self.reports: dict[int, Rows] = {}
@@ -63,16 +60,11 @@ class Agreement(OpenTask):
         self.counted: list[int] = []  # set by `lock_rows`
         self._context = context
         self._disputes = disputes
-        self._review_tolerance = tolerance = get_tolerance(context.rules, checker)
-        if checker is None:  # only exact values are disputed
-            tolerance = tuple(limit and np.iinfo(np.int64).max for limit in tolerance)
-        self._tolerance = np.array(tolerance, np.int64)
-        self._range_limits = np.array(self._review_tolerance, np.int64)
-        self._bounds: tuple[Rows, Rows] | None = None  # the least and greatest reported values
-        self._has_difference = False  # between any two reports, beyond `_review_tolerance`
-        self._reviewed_state: object = None
-        self._inexact_conflicts: dict[tuple[int, ...], list[int]] = {}  # row indexes by reporters
+        tolerance = build_exact_tolerance(context.rules)
+        self._width = len(tolerance)
+        self._exact_columns = [index for index, limit in enumerate(tolerance) if not limit]
         self._is_close = build_comparator(tolerance)
+        self._exact_values: dict[int, bytes] = {}  # by reporter
         self._messages: dict[int, Signed[Report]] = {}
         self._conflicts: list[Conflict] = []
         self._overrides: dict[int, tuple[int, Row]] = {}  # row index -> (dispute index, its row)
@@ -129,14 +121,10 @@ class Agreement(OpenTask):
         """Record `rows`, and a conflict with each earlier report that they contradict."""
         self.reports[validator] = rows
         self._context.changed_leaf_indexes.add(self.leaf_index)
-        values = rows[:, : len(self._tolerance)].copy()  # contiguous operands are much faster
-        if self._bounds is None:
-            self._bounds = values, values
-            return
-        low, high = self._bounds
-        self._bounds = low, high = np.minimum(low, values), np.maximum(high, values)
-        if np.count_nonzero(high - low > self._range_limits):
-            self._find_conflicts(validator, list(self.reports)[:-1])
+        values = rows[:, self._exact_columns].tobytes()
+        others = [item for item, other in self._exact_values.items() if other != values]
+        self._exact_values[validator] = values
+        self._find_conflicts(validator, others)
 
     def find_lock(self) -> Lock | None:
         """Return when the task locks, or None while it lacks a quorum or has dissent."""
@@ -149,68 +137,27 @@ class Agreement(OpenTask):
             self.backups,
             reporters=self.reports.keys() - suspended,
             suspended=suspended,
-            has_dissent=not self._is_undisputed() or None in self._get_reviewed_rows().values(),
+            has_dissent=not self._is_undisputed(),
             compute_grace_end_ms=self._compute_grace_end_ms,
         )
 
-    def compute_lock_ms(self) -> float:
-        """Return the time of `find_lock`, or infinity."""
-        lock = self.find_lock()
-        return lock.clock_ms if lock else math.inf
-
-    def request_reviews(self) -> None:
-        """Request a review of the conflicts that no dispute removes."""
-        if not self._has_difference:
-            return
-        registry = self.registry
-        state = (len(self.reports), len(self._overrides), registry.suspended, registry.penalized)
-        if state != self._reviewed_state and self._is_undisputed():
-            self._reviewed_state = state
-            updates = {index: self.updates[index] for index in self._get_reviewed_rows()}
-            checker_rows = {
-                update.update_index: self._get_row(self.checker, index)
-                for index, update in updates.items()
-                if self.checker is not None
-            }
-            self._context.reviewed_leaf_indexes.add(self.leaf_index)
-            self._disputes.reviews.request_review([*updates.values()], self.checker, checker_rows)
-
     def lock_rows(self) -> Rows:
-        """Close the task and return the agreed rows."""
-        registry, width = self.registry, len(self._tolerance)
+        """Close the task and return the agreed measurements."""
         self.close_task()
-        self.counted = [item for item in self.reports if item not in registry.suspended]
-        medians = compute_medians(self.reports[item][:, :width] for item in self.counted)
-        for row_index, reviewed in self._get_reviewed_rows().items():
-            assert reviewed is not None
-            medians[row_index] = apply_review(medians[row_index], reviewed, self._review_tolerance)
+        self.counted = [item for item in self.reports if item not in self.registry.suspended]
+        medians = compute_medians(self.reports[item][:, : self._width] for item in self.counted)
         for row_index, (_, row) in self._overrides.items():
             medians[row_index] = row
         return medians
 
     def build_answers(self) -> Answers:
         """Return the counted reports."""
-        reports = tuple(self._messages[item] for item in self.counted if item in self._messages)
+        reports = tuple(self._messages[item] for item in self.counted)
         overrides = tuple((index, override[0]) for index, override in self._overrides.items())
         return Answers(self.draw_count, reports, overrides)
 
     def _is_undisputed(self) -> bool:
         return all(map(self._disputes.list_penalized_parties, self._conflicts))
-
-    def _get_reviewed_rows(self) -> dict[int, Row | None]:
-        """Return the review's result, once there is one, for each row index that needs it."""
-        if not self._has_difference:
-            return {}
-        suspended, reviews = self.registry.suspended, self._disputes.reviews
-        reporters = tuple(validator for validator in self.reports if validator not in suspended)
-        if (indexes := self._inexact_conflicts.get(reporters)) is None:
-            reports = [self.reports[validator] for validator in reporters]
-            indexes = list_inexact_conflicts(reports, self._review_tolerance)
-            self._inexact_conflicts = {reporters: indexes}
-        return {
-            index: reviews.get_row(self.checker, self.updates[index].update_index)
-            for index in indexes
-        }
 
     def _is_quorum(self, validators: Set[int]) -> bool:
         registry, suspended = self.registry, self.registry.suspended
@@ -241,32 +188,19 @@ class Agreement(OpenTask):
         return progress.compute_grace_start_ms(max(due_ms)) + grace_ms
 
     def _get_row(self, validator: int, row_index: int) -> Row:
-        return tuple(self.reports[validator][row_index, : len(self._tolerance)].tolist())
-
-    def _find_largest_difference(self, rows: Rows, other_rows: Rows) -> tuple[int, int]:
-        """Return the index of the row that differs most, and by how many tolerances, rounded up."""
-        width = len(self._tolerance)
-        differences = np.abs(rows[:, :width] - other_rows[:, :width])
-        distances = -(-differences // np.maximum(1, self._tolerance))
-        distances[(differences > 0) & (self._tolerance == 0)] = np.iinfo(np.int64).max
-        distances[list(self._overrides)] = 0
-        return int(distances.argmax()) // width, int(distances.max())
+        return tuple(self.reports[validator][row_index, : self._width].tolist())
 
     def _find_conflicts(self, validator: int, others: list[int]) -> None:
-        if not others:
-            return
-        rows, width = self.reports[validator], len(self._tolerance)
-        differences = np.abs(np.array([self.reports[other] for other in others]) - rows)
-        differs = (differences[..., :width] > self._range_limits).any(axis=(1, 2))
-        for other in itertools.compress(others, np.ravel(differs)):
-            self._has_difference = True
-            row_index, distance = self._find_largest_difference(rows, self.reports[other])
-            if distance <= 1:
+        for other in others:
+            differs = (self.reports[validator] != self.reports[other])[:, self._exact_columns]
+            differs[list(self._overrides)] = False
+            if not differs.any():
                 continue
+            row_index = int(differs.any(axis=1).argmax())
             conflict = Conflict(
                 self.leaf_index,
                 self.updates[row_index],
-                self.checker,
+                None,
                 {party: self._get_row(party, row_index) for party in (other, validator)},
                 self._is_close,
                 functools.partial(self._apply_result, row_index),

@@ -1,19 +1,18 @@
 """Replay audits: votes on the sketches of a shard's training result."""
 
-import copy
 import dataclasses
 import functools
 from collections import Counter, deque
-from collections.abc import Container, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
 from hearthline.protocol.committees import audit_draws
-from hearthline.protocol.committees.context import RevealedUpdate
-from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
+from hearthline.protocol.committees.costs import count_replay_tokens
 from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.input_digests import compute_audit_input_digest
+from hearthline.protocol.committees.messages import Report, decode_rows
 from hearthline.protocol.committees.records import (
     AuditDraw,
     AuditEvidence,
@@ -38,13 +37,13 @@ from hearthline.protocol.committees.votes import (
     compute_penalty_margin,
     split_sketches,
 )
-from hearthline.protocol.crypto import PublicKey, Seed
+from hearthline.protocol.crypto import PublicKey, Seed, Signed
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.shards import Shard
 
 AUDIT_VALUE_COUNT = 2 * SKETCH_VALUE_COUNT  # the update's sketch, then the optimizer state's
 FAILURE_EXTRA_LEAD = 3  # beyond `first_audit_size`: 180 times less likely for 15% colluders
-IN_ROUND_BUDGET_PERCENT = 75  # at most; the rest is for absent auditors and conflicts
+SETTLEMENT_DRAW_FACTOR = 2  # of a disputed sample's first draws to its margin, for absent auditors
 # No further audit starts while validators have this many replays each to do. The budget then goes
 # to finishing audits, instead of to starting more than it can finish.
 MAX_QUEUE_LENGTH = 2
@@ -57,15 +56,42 @@ def compute_failure_margin(parameters: Parameters) -> int:
     return max(parameters.first_audit_size, parameters.audit_size) + FAILURE_EXTRA_LEAD
 
 
+def compute_settlement_margin(parameters: Parameters) -> int:
+    """Return the margin of an audit that can penalize a validator."""
+    return max(compute_failure_margin(parameters), compute_penalty_margin(parameters.jury_size))
+
+
+def count_replays(margin: int, validator_count: int) -> int:
+    """Return the replays that end an audit with `margin`, if every auditor answers."""
+    return min(margin, validator_count // 2 + 1)
+
+
 def compute_audits_per_round(parameters: Parameters, validator_count: int, margin: int) -> int:
     """Return how many audits that need `margin` a round ends, if every auditor answers."""
     budget = parameters.replays_per_validator * validator_count
-    return max(1, budget // min(margin, validator_count // 2 + 1))
+    return max(1, budget // count_replays(margin, validator_count))
 
 
 def is_small_pool(parameters: Parameters, validator_count: int) -> bool:
-    """Return whether rounds wait for their in-round audits, however long a replay takes."""
+    """Return whether all validators form one committee."""
     return validator_count <= parameters.committee_size
+
+
+def decode_replay(report: Signed[Report]) -> Row:
+    """Return the sketches in a valid answer to an `AuditTask`."""
+    rows = decode_rows(report.body.values, (1, AUDIT_VALUE_COUNT))
+    assert rows is not None
+    return tuple(rows[0].tolist())
+
+
+def is_accusation_false(audit_tolerance: float, accusation: Row, settled: Row) -> bool:
+    """Return whether `accusation` is further from the `settled` replay than an honest one can be.
+
+    Each is within a quarter of the tolerance of the exact result. So an update that is crafted to
+    lie between two honest replays excludes no auditor.
+    """
+    sketch, expected = split_sketches(accusation)[0], split_sketches(settled)[0]
+    return not is_sketch_close(sketch, expected, audit_tolerance / 2)
 
 
 @functools.lru_cache(maxsize=4096)  # finality repeats the comparison that ended each audit
@@ -89,7 +115,7 @@ def build_replay_comparator(audit_tolerance: float) -> Comparator:
     return compare_replays
 
 
-class _Budget:
+class ReplayBudget:
     """The replays that a round may still assign. Validators are drawn about equally often.
 
     Skipping validators with unfinished replays would favor colluders, which can answer at once.
@@ -133,7 +159,12 @@ class Audit(Vote):
     """The replays of one shard. `request` is None for an update of the open round."""
 
     def __init__(
-        self, registry: TaskRegistry, budget: _Budget, shard: Shard, request: AuditRequest | None
+        self,
+        registry: TaskRegistry,
+        budget: ReplayBudget,
+        shard: Shard,
+        request: AuditRequest | None,
+        progress: AuditProgress,
     ) -> None:
         self.shard = shard
         self.request = request
@@ -152,7 +183,6 @@ class Audit(Vote):
             work_ms=registry.costs.estimate_compute_ms(token_count),
         )
         super().__init__(registry, budget.iterate_auditors(self._iterate_order()), vote_spec)
-        progress = request.progress if request and request.progress else AuditProgress()
         if not progress.draw:
             progress = AuditProgress()  # without a draw, `verify` could not check the auditors
         indexes = registry.indexes
@@ -195,6 +225,8 @@ class Audit(Vote):
             for validator in self._list_order()[: self.draw_count]:
                 if validator not in self.assigned_ms:
                     self.assign_validator(validator)
+        if self.request and self.request.dispute and self.is_open:
+            self.extend_draws(SETTLEMENT_DRAW_FACTOR * self.request.auditor_count)
         return super().advance_vote()
 
     def extend_draws(self, draw_count: int) -> None:
@@ -214,8 +246,8 @@ class Audit(Vote):
         """
         parameters, rows = self.registry.parameters, [self.rows[item] for item in cluster]
         margin = compute_failure_margin(parameters)
-        if self.has_dissent(cluster):
-            return max(margin, compute_penalty_margin(parameters.jury_size))
+        if (self.request and self.request.dispute) or self.has_dissent(cluster):
+            return compute_settlement_margin(parameters)
         if self.request is None:
             return margin
         rows += [compute_median(rows)] if rows else []
@@ -223,16 +255,32 @@ class Audit(Vote):
         is_passed = all(is_replay_matching(self._tolerance, row, sketch) for row in set(rows))
         return self.request.auditor_count if is_passed else margin
 
+    def discard_result(self) -> None:
+        """Make any result inconclusive."""
+        if self.result is not None:
+            self.result = dataclasses.replace(self.result, is_conclusive=False)
+
     def build_result(self, sketch: bytes) -> AuditResult | None:
         """Return the result for the update with `sketch`, if the replays are conclusive."""
         if self.result is None or not self.result.is_conclusive:
             return None
         is_current = self._tolerance == self.registry.parameters.audit_tolerance
-        return AuditResult(
-            AuditTarget(self.round_number, self.shard, sketch),
-            is_replay_matching(self._tolerance, self.result.row, sketch),
-            None if is_current else self._tolerance,
+        row, tolerance = self.result.row, self._tolerance
+        is_passed = is_replay_matching(tolerance, row, sketch)
+        dispute = self.request.dispute if self.request and is_passed else None
+        accusers = (
+            report.key
+            for report in (dispute.accusations if dispute else ())
+            if is_accusation_false(tolerance, decode_replay(report), row)
         )
+        target = AuditTarget(self.round_number, self.shard, sketch)
+        return AuditResult(target, is_passed, None if is_current else tolerance, tuple(accusers))
+
+    def build_evidence(self) -> AuditEvidence | None:
+        """Return the matching replays, if they are conclusive."""
+        if self.result is None or not self.result.is_conclusive:
+            return None
+        return AuditEvidence(self.round_number, self.shard, self.build_answers().reports, self.draw)
 
     def build_progress(self) -> AuditProgress:
         """Return what the next round continues with. An inconclusive audit starts again."""
@@ -262,31 +310,14 @@ class Audit(Vote):
 
 
 class Audits:
-    """One round's audits of earlier updates and, if the budget covers them, of its own."""
+    """One round's audits of earlier updates."""
 
     def __init__(self, registry: TaskRegistry, seed: Seed) -> None:
         self._registry = registry
-        self._budget = _Budget(registry, seed)
-        self._in_round_budget = copy.copy(self._budget)  # both continue one balanced draw
+        self._budget = ReplayBudget(registry, seed)
         self._unstarted_audits: deque[Audit] = deque()
         self._audits: list[Audit] = []
         self._open_audits: list[Audit] = []
-        self._in_round_audits: dict[int, Audit] = {}  # by update index
-        self._are_awaited = is_small_pool(registry.parameters, len(registry.keys))
-
-    def compute_timeout_ms(self, parameters: Parameters | None = None) -> int:
-        """Return how long a locked leaf may wait for in-round audits after the reveal deadline."""
-        if not (self._are_awaited and self._in_round_audits):
-            return 0
-        registry, parameters = self._registry, parameters or self._registry.parameters
-        sequence_count = registry.opening.procedure.shard_sequence_count
-        token_count = count_replay_tokens(registry.spec, sequence_count)
-        work_ms = CostModel(registry.spec, parameters).estimate_compute_ms(token_count)
-        # An auditor that answers only other tasks is replaced after `replays_per_validator`.
-        period_count = parameters.replays_per_validator + len(self._in_round_audits)
-        if not is_small_pool(parameters, len(registry.keys)):  # replacements can be absent too
-            period_count += compute_failure_margin(parameters)
-        return (period_count + MAX_QUEUE_LENGTH) * (parameters.task_timeout_ms + 2 * work_ms)
 
     def open_requests(self, requests: Iterable[AuditRequest]) -> int:
         """Open the longest prefix of `requests` that the budget allows, and return its length."""
@@ -294,45 +325,16 @@ class Audits:
         for request in requests:
             auditors = request.progress.auditors if request.progress else ()
             report_count = sum(auditor.report is not None for auditor in auditors)
-            planned_count += max(1, self._count_replays(request.auditor_count) - report_count)
+            replay_count = count_replays(request.auditor_count, len(self._registry.keys))
+            planned_count += max(1, replay_count - report_count)
             if request.progress is None and planned_count > self._budget.total_count:
                 break
-            audit = Audit(self._registry, self._budget, request.target.shard, request)
+            progress = request.progress or AuditProgress()
+            audit = Audit(self._registry, self._budget, request.target.shard, request, progress)
             self._audits.append(audit)
             (self._open_audits if auditors else self._unstarted_audits).append(audit)
         self.advance_audits()
         return len(self._audits)
-
-    def open_in_round_audits(
-        self, shards: Sequence[Shard], established_workers: Container[PublicKey]
-    ) -> None:
-        """Audit all of `shards` if they are covered, else those of established keys if they are."""
-        by_index = dict(enumerate(shards))
-        if not self._open_if_covered(by_index):
-            self._open_if_covered(
-                {
-                    index: item
-                    for index, item in by_index.items()
-                    if item.worker in established_workers
-                }
-            )
-
-    def add_reveal(self, update: RevealedUpdate) -> None:
-        """Audit a newcomer's update in a round whose other commits may never be revealed."""
-        if self._in_round_audits and update.update_index not in self._in_round_audits:
-            self._open_if_covered({update.update_index: update.shard})
-
-    def can_replay_updates(self, updates: Iterable[RevealedUpdate]) -> bool:
-        """Return whether one budget covers those of `updates` that have no in-round audit yet."""
-        count = sum(update.update_index not in self._in_round_audits for update in updates)
-        return self._is_within_budget(count)
-
-    def require_replays(self, updates: Iterable[RevealedUpdate]) -> None:
-        """Make the round wait for an audit of each of `updates`; see `can_replay_updates`."""
-        self._are_awaited, audits = True, self._in_round_audits
-        shards = {item.update_index: item.shard for item in updates}
-        self._in_round_budget.total_count += len(audits) * len(self._registry.keys)
-        self._open_in_round({index: item for index, item in shards.items() if index not in audits})
 
     def advance_audits(self) -> None:
         """Count the new replays, and start further audits while the queues are short."""
@@ -359,27 +361,14 @@ class Audits:
     def discard_results(self) -> None:
         """Make the results so far inconclusive, since they may rely on discarded suspensions."""
         for audit in self._audits:
-            if audit.result is not None:
-                audit.result = dataclasses.replace(audit.result, is_conclusive=False)
-
-    def is_auditing(self, update_index: int) -> bool:
-        """Return whether an update of this round has an open audit."""
-        audit = self._in_round_audits.get(update_index)
-        return audit is not None and audit.is_open
-
-    def finish_in_round_audit(self, update: RevealedUpdate) -> AuditResult | None:
-        """Close the audit of `update`, whose weight is being fixed, and return any result."""
-        if (audit := self._in_round_audits.get(update.update_index)) is None:
-            return None
-        audit.close_task()
-        return audit.build_result(update.sketch)
+            audit.discard_result()
 
     def list_requested_results(self) -> tuple[list[AuditResult], list[AuditRequest]]:
         """Return the results of the requested audits, and the requests that have none yet."""
         results, unfinished = [], []
         for audit in self._audits:
-            if (request := audit.request) is None:
-                continue
+            request = audit.request
+            assert request is not None
             if result := audit.build_result(request.target.sketch):
                 results.append(result)
             else:
@@ -389,53 +378,4 @@ class Audits:
 
     def build_evidence(self) -> tuple[AuditEvidence, ...]:
         """Return the matching replays of each conclusive audit."""
-        return tuple(
-            AuditEvidence(
-                audit.round_number, audit.shard, audit.build_answers().reports, audit.draw
-            )
-            for audit in self._audits
-            if audit.result and audit.result.is_conclusive
-        )
-
-    def _open_if_covered(self, shards: dict[int, Shard]) -> bool:
-        """Audit all of `shards`, by update index, if the budget and the reveal window allow it."""
-        budget, count = self._in_round_budget, self._count_in_round_replays(len(shards))
-        total_count = self._count_in_round_replays(len(self._in_round_audits) + len(shards))
-        has_budget = self._are_awaited or count <= budget.total_count - budget.used_count
-        if not (total_count and count and has_budget):
-            return False
-        self._open_in_round(shards)
-        return True
-
-    def _open_in_round(self, shards: dict[int, Shard]) -> None:
-        budget = self._in_round_budget
-        if self._are_awaited:  # every absent auditor can be replaced
-            budget.total_count += len(shards) * len(self._registry.keys)
-        audits = {
-            index: Audit(self._registry, budget, item, None) for index, item in shards.items()
-        }
-        self._in_round_audits |= audits
-        self._audits += audits.values()
-        self._open_audits += audits.values()
-        self._unstarted_audits.clear()
-
-    def _is_within_budget(self, update_count: int) -> bool:
-        """Return whether a budget covers the in-round audits of `update_count` updates."""
-        registry, parameters = self._registry, self._registry.parameters
-        count = update_count * self._count_replays(compute_failure_margin(parameters))
-        total_count = parameters.replays_per_validator * len(registry.keys)
-        is_covered = count <= total_count * IN_ROUND_BUDGET_PERCENT // 100
-        return is_covered and registry.opening.procedure.mode == "replayed"
-
-    def _count_replays(self, margin: int) -> int:
-        return min(margin, len(self._registry.keys) // 2 + 1)
-
-    def _count_in_round_replays(self, commit_count: int) -> int:
-        """Return the replays that audit `commit_count` updates, or 0 if they would not fit."""
-        registry, parameters = self._registry, self._registry.parameters
-        procedure = registry.opening.procedure
-        count = commit_count * self._count_replays(compute_failure_margin(parameters))
-        token_count = count_replay_tokens(registry.spec, procedure.shard_sequence_count)
-        work_ms = registry.costs.estimate_compute_ms(-(-count // len(registry.keys)) * token_count)
-        has_time = self._are_awaited or work_ms <= parameters.reveal_window_ms
-        return count if has_time and self._is_within_budget(commit_count) else 0
+        return tuple(filter(None, (audit.build_evidence() for audit in self._audits)))

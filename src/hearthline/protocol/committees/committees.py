@@ -1,12 +1,12 @@
 """All of the validators' work in one round, as the state machine sees it."""
 
-from collections.abc import Container, Iterable, Sequence
+from collections.abc import Container, Iterable, Sequence, Set
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_SIZE
-from hearthline.protocol.committees.attempt import Attempt, RevealStage, ScoredUpdate
+from hearthline.protocol.committees.attempt import Attempt, RevealStage
 from hearthline.protocol.committees.audits import Audit, Audits
 from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
 from hearthline.protocol.committees.costs import (
@@ -33,24 +33,40 @@ from hearthline.protocol.committees.range_merge import RangeMerge
 from hearthline.protocol.committees.records import (
     AuditRequest,
     AuditResult,
+    AuditTarget,
     DisputeRecord,
     Evidence,
+    SampleDispute,
     TreeView,
     ValidatorResult,
 )
 from hearthline.protocol.committees.registry import TaskRegistry
+from hearthline.protocol.committees.replays import RoundReplays
+from hearthline.protocol.committees.samples import Sample
+from hearthline.protocol.committees.scores import ScoredUpdate
 from hearthline.protocol.committees.tasks import Event
 from hearthline.protocol.crypto import PublicKey, Seed, Signed
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
+from hearthline.protocol.scoring.decisions import FallbackReason, Standing
 from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.shards import Shard
 
-__all__ = ["CommitteeResults", "Committees", "RevealedUpdate", "ScoredUpdate"]
+__all__ = ["ClosedCommits", "CommitteeResults", "Committees", "RevealedUpdate", "ScoredUpdate"]
 
 RETRY_TIMEOUT_COUNT = 10  # task timeouts between a mass suspension and the next attempt
+
+
+class ClosedCommits(NamedTuple):
+    """A round's commitments. The sequences are by update index."""
+
+    shards: Sequence[Shard]
+    declarations: Sequence[BlobRef]
+    standings: Sequence[Standing]
+    screened_indexes: Set[int]
+    established_workers: Container[PublicKey]
 
 
 class CommitteeResults(NamedTuple):
@@ -63,6 +79,8 @@ class CommitteeResults(NamedTuple):
     unfinished_audits: list[AuditRequest]  # of earlier rounds' updates, with their progress
     evidence: Evidence
     evaluation_loss: int | None
+    sample_disputes: dict[PublicKey, SampleDispute]
+    fallback_reason: FallbackReason | None
 
 
 def compute_max_suspended_count(validator_count: int) -> int:
@@ -83,13 +101,13 @@ class Committees:
         self.is_complete = False  # once set, no answer changes a result
         self.reveal_stage = RevealStage.OPEN
         self._seed = round_seed
+        self.replays = RoundReplays(self.registry, round_seed)
         self._audits = Audits(self.registry, round_seed)
         self._pay_counter = PayCounter(spec, opening)
         self._inputs: tuple[Draws, RoundChallenge, Sequence[BatchId], Precomputation] | None = None
         self._reveals: list[RevealedUpdate] = []
         self._step_batch: BatchId | None = None
         self._retry_ms: int | None = None
-        self._reference_count = 0  # among the commitments
 
     @property
     def clock_ms(self) -> int:
@@ -129,33 +147,36 @@ class Committees:
         """Open the longest prefix of `requests` that the budget allows, and return its length."""
         return self._audits.open_requests(requests)
 
+    def list_passed_targets(self) -> list[AuditTarget]:
+        """Return the updates of earlier rounds whose audits have passed so far."""
+        return [item.target for item in self._audits.list_requested_results()[0] if item.is_passed]
+
     def close_commits(
         self,
-        shards: Sequence[Shard],
-        declarations: Sequence[BlobRef],
+        commits: ClosedCommits,
         challenge: RoundChallenge,
         score_batches: Sequence[BatchId],
-        established_workers: Container[PublicKey],
+        fallback_reason: FallbackReason | None,
     ) -> None:
         """Draw the committees of at least one commitment, and open the first tasks."""
         registry = self.registry
-        draws = Draws(self._seed, registry.parameters, len(registry.keys), len(shards))
+        draws = Draws(self._seed, registry.parameters, len(registry.keys), len(commits.shards))
         precomputation = Precomputation(
-            registry, draws, challenge.rules, shards, declarations, established_workers
+            registry,
+            draws,
+            challenge.rules,
+            commits.shards,
+            commits.declarations,
+            commits.established_workers,
+            sorted(commits.screened_indexes),
         )
-        reference_keys = set(registry.parameters.reference_workers)
-        self._reference_count = sum(shard.worker in reference_keys for shard in shards)
         self._inputs = (draws, challenge, score_batches, precomputation)
+        self.replays.open_tasks(commits.shards, commits.standings, fallback_reason)
         self._start_attempt()
-        self._audits.open_in_round_audits(shards, established_workers)
 
     def add_reveal(self, update: RevealedUpdate) -> None:
         """Send `update` to its committee."""
-        assert self._inputs is not None
-        if len(self._reveals) < self._inputs[1].rules.whole_row_reveal_count:
-            update = replace(update, has_whole_row=True)
         self._reveals.append(update)
-        self._audits.add_reveal(update)
         if self.attempt is not None:
             self.attempt.add_update(update)
 
@@ -201,6 +222,7 @@ class Committees:
             return
         if not self._is_mass_suspension():
             self._audits.advance_audits()
+            self.replays.advance_votes()
         if self.attempt and not self._is_mass_suspension():
             self.attempt.advance_tasks(self.reveal_stage, self._step_batch)
         active_count = len(registry.keys) - len(registry.suspended)
@@ -211,6 +233,7 @@ class Committees:
             self.attempt, self._retry_ms = None, registry.clock_ms + delay_ms
         if self._is_mass_suspension():
             self._audits.discard_results()
+            self.replays.discard_results()
         elif self.attempt and self.attempt.is_complete:
             self.is_complete = True
             deferred_count = len(self._deferred_suspensions - registry.suspended)
@@ -247,11 +270,12 @@ class Committees:
         if self._inputs is None:
             return 0
         registry, rules = self.registry, self._inputs[1].rules
-        update_count, gradient_count = (
+        screened_count = sum(update.is_screened for update in self._reveals)
+        update_count, screened_count, gradient_count = (
             compute_updates_per_validator(registry.parameters, len(registry.keys), count)
-            for count in (len(self._reveals), rules.gradient_batch_count)
+            for count in (len(self._reveals), screened_count, rules.gradient_batch_count)
         )
-        token_count = update_count * (rules.tokens_per_update + rules.row_tokens_per_update)
+        token_count = screened_count * (rules.tokens_per_update + rules.row_tokens_per_update)
         token_count += (
             gradient_count * count_gradient_tokens(registry.spec) + rules.shared_token_count
         )
@@ -259,7 +283,7 @@ class Committees:
         transfer_ms = costs.estimate_transfer_ms(update_count * costs.read_size)
         work_ms = transfer_ms + costs.estimate_compute_ms(token_count)
         if self.attempt:
-            work_ms += min(self.attempt.audit_wait_ms, self._audits.compute_timeout_ms(parameters))
+            work_ms += min(self.attempt.audit_wait_ms, self.replays.compute_timeout_ms(parameters))
         return work_ms
 
     def describe_delay(self) -> str | None:
@@ -288,13 +312,10 @@ class Committees:
         """Return the results so far."""
         attempt = self.attempt
         evidence = attempt.build_evidence() if attempt else Evidence()
-        reviews = attempt.waves.disputes.reviews.build_evidence() if attempt else ()
-        indexes = tuple(update.update_index for update in self._reveals if update.has_whole_row)
         evidence = replace(
             evidence,
-            audits=self._audits.build_evidence(),
-            reviews=reviews,
-            whole_row_indexes=indexes,
+            audits=self._audits.build_evidence() + self.replays.build_vote_evidence(),
+            samples=self.replays.build_sample_evidence(),
         )
         evidence = self._add_penalized_answers(evidence)
         audits, unfinished_audits = self._audits.list_requested_results()
@@ -303,10 +324,12 @@ class Committees:
             updates=attempt.updates if attempt else {},
             validators=self._build_validator_results(evidence),
             disputes=attempt.waves.disputes.build_records(has_parties=True) if attempt else [],
-            audits=audits + (attempt.audit_results if attempt else []),
+            audits=audits + self.replays.list_audit_results(),
             unfinished_audits=unfinished_audits,
             evidence=evidence,
             evaluation_loss=evaluation.row[0] if evaluation else None,
+            sample_disputes=self.replays.list_disputes(),
+            fallback_reason=self.replays.fallback_reason,
         )
 
     def _add_penalized_answers(self, evidence: Evidence) -> Evidence:
@@ -385,15 +408,13 @@ class Committees:
 
     def _close_tasks(self) -> None:
         for task in list(self.registry.open_tasks.values()):
-            if not isinstance(task, Audit):
+            if not isinstance(task, Audit | Sample):
                 task.close_task()
 
     def _start_attempt(self) -> None:
         assert self._inputs is not None
         self._close_tasks()
-        self.attempt = Attempt(
-            AttemptContext(self.registry, *self._inputs), self._audits, self._reference_count
-        )
+        self.attempt = Attempt(AttemptContext(self.registry, *self._inputs), self.replays)
         self.attempt_index += 1
         for update in self._reveals:
             self.attempt.add_update(update)

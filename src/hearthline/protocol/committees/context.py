@@ -4,7 +4,7 @@ from collections.abc import Collection, Sequence
 
 import msgspec
 
-from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS, count_replay_tokens
+from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS
 from hearthline.protocol.committees.draws import Draws
 from hearthline.protocol.committees.grace import Backlog
 from hearthline.protocol.committees.input_digests import InputDigests
@@ -14,9 +14,10 @@ from hearthline.protocol.committees.tasks import UpdateRevealed, UpdateTask
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import BatchId, RoundChallenge
+from hearthline.protocol.scoring.decisions import Standing
 from hearthline.protocol.shards import Shard
 
-UNUSED_CHECK_SEED = "0" * 64  # of an update in a `MeasureTask`
+UNUSED_CHECK_SEED = "0" * 64  # of an update that is not screened, or is in a `MeasureTask`
 
 
 class RevealedUpdate(msgspec.Struct, frozen=True, gc=False):
@@ -28,15 +29,17 @@ class RevealedUpdate(msgspec.Struct, frozen=True, gc=False):
     checksum: int
     sketch: bytes
     preview: BlobRef | None = None
-    has_whole_row: bool = False  # it is among the first `whole_row_reveal_count`
+    is_screened: bool = True
+    standing: Standing = Standing.UNVETTED
 
 
 def build_update_event(draws: Draws, update: RevealedUpdate, checker: int | None) -> UpdateRevealed:
     """Return `update` with the check seed of validator `checker`, if there is one."""
     index = update.update_index
-    seed = UNUSED_CHECK_SEED if checker is None else draws.derive_check_seed(index, checker)
+    is_checked = checker is not None and update.is_screened
+    seed = draws.derive_check_seed(index, checker or 0) if is_checked else UNUSED_CHECK_SEED
     return UpdateRevealed(
-        index, update.shard, update.blob, seed, update.preview, update.has_whole_row
+        index, update.shard, update.blob, seed, update.preview, update.is_screened
     )
 
 
@@ -59,25 +62,19 @@ class AttemptContext:
         self.input_digests = InputDigests(registry.opening, challenge)
         self.backlog = Backlog(len(registry.keys))
         self.gradient: BlobRef | None = None
-        self.reviewed_leaf_indexes: set[int] = set()  # which the end of any review may lock
+        self.repeated_leaf_indexes: set[int] = set()  # whose row repeats have new answers
         self.changed_leaf_indexes: set[int] = set()  # since the leaves were last advanced
         self.download_ms = registry.costs.estimate_transfer_ms(registry.costs.update_size)
         self.read_ms = registry.costs.estimate_transfer_ms(registry.costs.read_size)
         token_count = self.rules.tokens_per_update + self.rules.row_tokens_per_update
         self.measure_ms = registry.costs.estimate_compute_ms(token_count)
         self._slice_ms = registry.costs.estimate_compute_ms(self.rules.tokens_per_update)
-        self._row_ms = registry.costs.estimate_compute_ms(count_replay_tokens(registry.spec, 1))
-
-    def estimate_measure_ms(self, update: RevealedUpdate) -> int:
-        """Return the model time of `update`'s slice and row check, without precomputation."""
-        return self._slice_ms + self._row_ms if update.has_whole_row else self.measure_ms
 
     def add_arrival(self, validators: Collection[int], update: RevealedUpdate) -> None:
         """Add the work on a revealed update to the backlog of each of `validators`."""
         backlog, clock_ms = self.backlog, self.registry.clock_ms
-        candidates = () if update.has_whole_row else validators
-        prepared = self.precomputation.record_arrival(candidates, update.update_index, backlog)
-        unprepared_ms = self.estimate_measure_ms(update)
+        prepared = self.precomputation.record_arrival(validators, update.update_index, backlog)
+        unprepared_ms = self.measure_ms if update.is_screened else self.registry.costs.product_ms
         for validator in validators:
             compute_ms = self._slice_ms if validator in prepared else unprepared_ms
             backlog.add_work(validator, clock_ms, self.read_ms, compute_ms)

@@ -7,6 +7,7 @@ from hearthline.protocol.scoring.declarations import build_row_gradient_dtype
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST, ScoringRules
 
 MAX_UPDATES_PER_PASS = 4  # that a validator may collect before it runs the slice through them
+PRODUCT_TOKEN_COUNT = 8  # that cost as much as the norm and the gain of an unscreened update
 
 
 def compute_updates_per_validator(
@@ -46,6 +47,7 @@ class CostModel:
         self.read_size = compute_read_size(parameters, self.update_size)
         self._batch_token_count = spec.batch_token_count
         self._parameters = parameters
+        self.product_ms = self.estimate_compute_ms(PRODUCT_TOKEN_COUNT)
 
     def estimate_transfer_ms(self, byte_count: int) -> int:
         """Return the time to transfer `byte_count` bytes."""

@@ -1,17 +1,23 @@
 """Disputes: votes that decide which of two conflicting reports is wrong."""
 
+import functools
 from collections.abc import Callable
 from dataclasses import dataclass, replace
 
-from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
+from hearthline.protocol.committees.context import (
+    AttemptContext,
+    RevealedUpdate,
+    build_update_event,
+)
 from hearthline.protocol.committees.records import DisputeRecord, RepeatEvidence
 from hearthline.protocol.committees.registry import Penalty
-from hearthline.protocol.committees.reviews import Reviews, build_update_vote_spec
+from hearthline.protocol.committees.tasks import MeasureTask, RowTask
 from hearthline.protocol.committees.votes import (
     Comparator,
     Row,
     Vote,
     VoteResult,
+    VoteSpec,
     open_majority_vote,
 )
 
@@ -29,6 +35,11 @@ class Conflict:
     apply_result: Callable[[int, VoteResult], list[int]] | None = None
     is_obsolete: bool = False
 
+    @property
+    def roles(self) -> set[tuple[int, bool]]:
+        """Each party, with whether the conflict is about a row check."""
+        return {(party, self.checker is not None) for party in self.rows}
+
 
 @dataclass(slots=True, eq=False)
 class _Dispute:
@@ -42,11 +53,12 @@ class Disputes:
     """Runs disputes on a maximal matching of the conflicts.
 
     Each conclusive dispute has a party that is penalized, or becomes slashable, while it is the
-    party of no other. Hence dispute_count <= 2 * dishonest_count.
+    party of no other of that kind. Hence dispute_count <= 2 * dishonest_count.
+
+    A wrong row check costs no stake, so no round waits for such a dispute.
     """
 
     def __init__(self, context: AttemptContext) -> None:
-        self.reviews = Reviews(context)
         self._context = context
         self._registry = context.registry
         self._conflicts: list[Conflict] = []
@@ -55,8 +67,9 @@ class Disputes:
 
     @property
     def is_idle(self) -> bool:
-        """Whether no conflict awaits a result."""
-        return not self._conflicts and not self._open_disputes
+        """Whether no conflict about a measurement awaits a result."""
+        conflicts = [*self._conflicts, *(dispute.conflict for dispute in self._open_disputes)]
+        return all(conflict.checker is not None for conflict in conflicts)
 
     def add_conflict(self, conflict: Conflict) -> None:
         """Queue `conflict` for a dispute."""
@@ -70,24 +83,24 @@ class Disputes:
 
     def advance_disputes(self) -> None:
         """Apply new results, and open a dispute for each conflict whose parties have none."""
-        self.reviews.advance_reviews()
         for dispute in list(self._open_disputes):
             if result := dispute.vote.advance_vote():
                 self._apply_result(dispute, result)
                 self._open_disputes.remove(dispute)
         conflicts = (dispute.conflict for dispute in self._open_disputes)
-        parties = {party for item in filter(self._is_unresolved, conflicts) for party in item.rows}
+        roles = {role for item in filter(self._is_unresolved, conflicts) for role in item.roles}
         queued, self._conflicts = self._conflicts, []
         for conflict in filter(self._is_unresolved, queued):
-            if parties.isdisjoint(conflict.rows):
+            if roles.isdisjoint(conflict.roles):
                 self._open_dispute(conflict)
-                parties.update(conflict.rows)
+                roles |= conflict.roles
             else:
                 self._conflicts.append(conflict)
 
     def describe_progress(self) -> str | None:
-        """Return what the oldest open dispute is waiting for."""
-        return next((item.vote.describe_progress() for item in self._open_disputes), None)
+        """Return what the oldest open dispute about a measurement is waiting for."""
+        disputes = (item for item in self._open_disputes if item.conflict.checker is None)
+        return next((item.vote.describe_progress() for item in disputes), None)
 
     def build_records(self, *, has_parties: bool) -> list[DisputeRecord]:
         """Return the record of every dispute. Its parties disclose members of a committee."""
@@ -119,10 +132,18 @@ class Disputes:
 
     def _open_dispute(self, conflict: Conflict) -> None:
         context, index = self._context, len(self._disputes)
-        vote_spec = replace(
-            build_update_vote_spec(context, [conflict.update], conflict.checker),
+        is_exact = conflict.checker is None
+        events = (build_update_event(context.draws, conflict.update, conflict.checker),)
+        task_type: type[MeasureTask | RowTask] = MeasureTask if is_exact else RowTask
+        subject = "the measurement" if is_exact else "a row check"
+        vote_spec = VoteSpec(
+            description=f"{subject} of update {conflict.update.update_index}",
+            build_task=functools.partial(task_type, updates=events),
+            input_digest=context.compute_input_digest(task_type, events),
+            value_count=len(context.rules.tolerance if is_exact else context.rules.row_tolerance),
             is_close=conflict.is_close,
-            penalty=Penalty.STAKE if conflict.checker is None else Penalty.NONE,
+            work_ms=context.download_ms + context.measure_ms,
+            penalty=Penalty.STAKE if is_exact else Penalty.NONE,
         )
         order = context.draws.iterate_dispute_voters(index)
         dispute = _Dispute(index, conflict, open_majority_vote(self._registry, order, vote_spec))

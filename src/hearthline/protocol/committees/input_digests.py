@@ -31,7 +31,7 @@ def compute_sum_input_digest(task: tasks.SumTask) -> Digest:
 def compute_updates_digest(updates: Iterable[tasks.UpdateRevealed]) -> Digest:
     """Return the digest of `updates` without their check seeds, which differ between assignees."""
     inputs = [
-        (item.shard, item.blob.digest, item.measured_blob.digest, item.has_whole_row)
+        (item.shard, item.blob.digest, item.measured_blob.digest, item.is_screened)
         for item in updates
     ]
     return hash_tagged("task-updates", inputs)

@@ -1,67 +1,36 @@
 """Validators' pay units, which follow from the signed answers in a round's evidence."""
 
-import itertools
 from collections import Counter
 from collections.abc import Iterable, Iterator
 
 from msgspec.structs import replace
 
-from hearthline.protocol.committees.costs import count_gradient_tokens, count_replay_tokens
-from hearthline.protocol.committees.leaves import Leaf
-from hearthline.protocol.committees.messages import Report, SumClaim, decode_rows
-from hearthline.protocol.committees.records import Evidence, RepeatEvidence
-from hearthline.protocol.committees.reviews import get_tolerance
-from hearthline.protocol.committees.step_search import compute_step_part_count
-from hearthline.protocol.committees.votes import (
-    PENALTY_DISTANCE,
-    Row,
-    build_comparator,
-    compute_median,
+from hearthline.protocol.committees.audits import AUDIT_VALUE_COUNT, decode_replay
+from hearthline.protocol.committees.costs import (
+    PRODUCT_TOKEN_COUNT,
+    count_gradient_tokens,
+    count_replay_tokens,
 )
+from hearthline.protocol.committees.messages import Report, SumClaim, are_rows_valid
+from hearthline.protocol.committees.records import Evidence, SampleEvidence
+from hearthline.protocol.committees.sample_rules import find_agreeing_rows, plan_samples
+from hearthline.protocol.committees.step_search import compute_step_part_count
 from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.scoring.measurements import ScoringRules
 
 SignedAnswer = Signed[Report] | Signed[SumClaim]
-_ReviewResults = dict[tuple[int | None, int], Row]  # by (checker, update index)
 _Totals = tuple[Counter[PublicKey], Counter[PublicKey]]  # of answers and of pay units
 
 
-def _list_rows(rules: ScoringRules, task: RepeatEvidence, report: Signed[Report]) -> list[Row]:
-    """Return the reviewable columns of `report`; zeros if it is malformed, which `verify` finds."""
-    count, width = len(task.update_indexes), len(get_tolerance(rules, task.checker))
-    for column_count in (width, Leaf.column_count):
-        if (rows := decode_rows(report.body.values, (count, column_count))) is not None:
-            return list(map(tuple, rows[:, :width].tolist()))
-    return [(0,) * width] * count
-
-
-def _compute_review_results(
-    rules: ScoringRules, reviews: Iterable[RepeatEvidence]
-) -> _ReviewResults:
-    results = {}
-    for review in reviews:
-        reports = [_list_rows(rules, review, report) for report in review.answers.reports]
-        for index, *rows in zip(review.update_indexes, *reports, strict=True):
-            if rows:
-                results[review.checker, index] = compute_median(rows)
-    return results
-
-
-def _pay_rows(
-    rules: ScoringRules, task: RepeatEvidence, results: _ReviewResults, token_counts: list[int]
-) -> Iterator[tuple[Iterable[SignedAnswer], int]]:
-    """Pay the `token_counts` of those rows of `task` that no review contradicts."""
-    expected_rows = [results.get((task.checker, index)) for index in task.update_indexes]
-    if not any(expected_rows):
-        yield task.answers.reports, sum(token_counts)
-        return
-    is_close = build_comparator(get_tolerance(rules, task.checker))
-    for report in task.answers.reports:
-        pairs = zip(_list_rows(rules, task, report), expected_rows, strict=True)
-        are_paid = (not item or is_close(row, item, PENALTY_DISTANCE) for row, item in pairs)
-        yield [report], sum(itertools.compress(token_counts, are_paid))
+def _list_paid_replays(opening: RoundOpening, sample: SampleEvidence) -> list[Signed[Report]]:
+    """Return the agreeing reports of `sample`, if they are from most of its auditors."""
+    parameters, shape = opening.parameters, (1, AUDIT_VALUE_COUNT)
+    reports = [item for item in sample.reports if are_rows_valid(item.body.values, shape)]
+    indexes = find_agreeing_rows(parameters.audit_tolerance, list(map(decode_replay, reports)))
+    auditor_count = plan_samples(parameters, len(opening.validators)).auditor_count
+    return [reports[index] for index in indexes] if 2 * len(indexes) > auditor_count else []
 
 
 def iterate_paid_answers(
@@ -72,16 +41,16 @@ def iterate_paid_answers(
     step_tokens = spec.batch_token_count // compute_step_part_count(spec, opening)
     groups: list[tuple[Iterable[SignedAnswer], int]] = [(evidence.sums, measure_tokens)]
     groups += [(claims, count_gradient_tokens(spec)) for claims in evidence.gradients]
-    reviews = evidence.reviews or ()
-    results = _compute_review_results(rules, reviews)
-    whole_rows = dict.fromkeys(evidence.whole_row_indexes, count_replay_tokens(spec, 1))
     for leaf in evidence.leaves:
-        task = RepeatEvidence(leaf.update_indexes, None, leaf.answers)
-        counts = [measure_tokens + whole_rows.get(item, row_tokens) for item in task.update_indexes]
-        groups += _pay_rows(rules, task, results, counts)
-    for task in evidence.confirmations + evidence.disputes + reviews:
+        token_count = leaf.screened_count * (measure_tokens + row_tokens)
+        token_count += (len(leaf.update_indexes) - leaf.screened_count) * PRODUCT_TOKEN_COUNT
+        groups.append((leaf.answers.reports, token_count))
+    for task in evidence.confirmations + evidence.disputes:
         token_count = measure_tokens if task.checker is None else row_tokens
-        groups += _pay_rows(rules, task, results, [token_count] * len(task.update_indexes))
+        groups.append((task.answers.reports, token_count * len(task.update_indexes)))
+    for sample in evidence.samples:  # the whole shard is trained before its commitment is known
+        token_count = count_replay_tokens(spec, opening.procedure.shard_sequence_count)
+        groups.append((_list_paid_replays(opening, sample), token_count))
     groups += [(answers.reports, step_tokens) for answers in evidence.steps]
     if evidence.evaluation:
         groups.append((evidence.evaluation.reports, spec.batch_token_count))
@@ -105,12 +74,11 @@ class PayCounter:
             leaves=evidence.leaves,
             confirmations=evidence.confirmations,
             disputes=evidence.disputes,
-            reviews=evidence.reviews,
-            whole_row_indexes=evidence.whole_row_indexes,
+            samples=evidence.samples,
         )
         if scoring != self._scoring:
             self._scoring, self._scoring_totals = scoring, self._sum_answers(rules, scoring)
-        remainder = replace(evidence, leaves=(), confirmations=(), disputes=(), reviews=())
+        remainder = replace(evidence, leaves=(), confirmations=(), disputes=(), samples=())
         answer_counts, pay_units = self._sum_answers(rules, remainder)
         return answer_counts + self._scoring_totals[0], pay_units + self._scoring_totals[1]
 

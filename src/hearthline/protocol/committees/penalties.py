@@ -66,9 +66,8 @@ class _AnswerIndex:
         self._exact_columns = np.flatnonzero(np.array(body.challenge.rules.tolerance) == 0)
         self._penalized_keys = {item.key for item in body.validators if item.suspension_reason}
         self._sums = {(item.body.task_id, item.body.input_digest): item for item in evidence.sums}
-        self._repeats = (*evidence.disputes, *(evidence.reviews or ()))
         tasks: list[LeafEvidence | RepeatEvidence]
-        tasks = [*evidence.leaves, *evidence.confirmations, *self._repeats]
+        tasks = [*evidence.leaves, *evidence.confirmations, *evidence.disputes]
         self._update_tasks = {
             report.body.task_id: task for task in tasks for report in task.answers.reports[:1]
         }
@@ -97,7 +96,7 @@ class _AnswerIndex:
             return None
         if is_slashed:
             return self._loses_dispute(body, task)
-        row_votes = (item for item in self._repeats if item.checker is not None)
+        row_votes = (item for item in self._evidence.disputes if item.checker is not None)
         return any(set(item.update_indexes) & set(task.update_indexes) for item in row_votes)
 
     def _loses_dispute(self, report: Report, task: LeafEvidence | RepeatEvidence) -> bool:

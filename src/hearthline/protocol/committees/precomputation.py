@@ -32,7 +32,7 @@ def compute_precomputation_limit(
 
 
 class Precomputation:
-    """Tells members their commitments, established keys first, and predicts their progress."""
+    """Tells members their screened commitments, and predicts their progress."""
 
     def __init__(
         self,
@@ -42,6 +42,7 @@ class Precomputation:
         shards: Sequence[Shard],
         declarations: Sequence[BlobRef],
         established_workers: Container[PublicKey],
+        screened_indexes: Iterable[int],
     ) -> None:
         self._registry = registry
         self._draws = draws
@@ -54,8 +55,8 @@ class Precomputation:
         self._is_new_key = [shard.worker not in established_workers for shard in shards]
         self._unpublished_indexes: dict[int, list[int]] = {}  # by validator
         committee_updates: list[list[int]] = [[] for _ in draws.committees]
-        for index, shard in enumerate(shards[: len(declarations)]):
-            if rules.min_sequence_count <= shard.sequence_count <= rules.shard_sequence_count:
+        for index in screened_indexes:
+            if rules.min_sequence_count <= shards[index].sequence_count:
                 committee_updates[draws.committee_indexes[index]].append(index)
         for members, indexes in zip(draws.committees, committee_updates, strict=True):
             for validator in members if indexes else ():

@@ -71,10 +71,10 @@ def _find_smallest(bundles: list[_Bundle]) -> _Bundle:
 class RangeMerge:
     """Opens every sum as early as one of its inputs is known."""
 
-    def __init__(self, assigner: SumAssigner) -> None:
+    def __init__(self, assigner: SumAssigner, first_version: int = 0) -> None:
         self.mean: BlobRef | None = None
         self.total_weight = 0
-        self.inputs = MeanInputs()
+        self.inputs = MeanInputs(first_version)
         self.unfinished_bundle_count = 0
         self.outputs: list[Sum] = []  # what storage adds
         self._assigner = assigner
@@ -121,6 +121,15 @@ class RangeMerge:
         bundle = _find_smallest(targets) if may_join else self._find_open_bundle(leaf_index)
         self._append_update(bundle, update)
         self._publish_inputs(self.inputs.sums, 0)
+
+    def has_update(self, update: RevealedUpdate) -> bool:
+        """Return whether `update` has been added."""
+        return update.update_index in self._update_bundles
+
+    def close_sums(self) -> None:
+        """Stop all work, since another merge replaces this one."""
+        for task in (*self._sum_bundles, *self._range_sums):
+            task.close_task()
 
     def close_wave(self, *, is_after_deadline: bool) -> None:
         """Assign the range sums of the open wave."""

@@ -63,6 +63,13 @@ class AuditProgress(msgspec.Struct, frozen=True):
     order: tuple[PublicKey, ...] = ()  # the validators of that round, in the order of `draw`
 
 
+class SampleDispute(msgspec.Struct, frozen=True, array_like=True):
+    """The replays that contradict a sampled update, until an audit settles who is right."""
+
+    is_refuted: bool  # rounds fall back meanwhile
+    accusations: tuple[Signed[Report], ...]
+
+
 class AuditRequest(msgspec.Struct, frozen=True):
     """The ledger's request for `auditor_count` matching replays of `target`."""
 
@@ -70,6 +77,7 @@ class AuditRequest(msgspec.Struct, frozen=True):
     auditor_count: int
     progress: AuditProgress | None = None
     tolerance: float | None = None  # the `audit_tolerance` of the target's round, if it has changed
+    dispute: SampleDispute | None = None  # that the audit settles
     is_stalled: bool = False  # set at the end of a round in which the audit made no progress
 
 
@@ -79,6 +87,7 @@ class AuditResult(msgspec.Struct, frozen=True):
     target: AuditTarget
     is_passed: bool
     tolerance: float | None = None  # if not this round's `audit_tolerance`
+    false_accusers: tuple[PublicKey, ...] = ()  # of a disputed sample; no sample draws them again
 
 
 class Answers(msgspec.Struct, frozen=True, omit_defaults=True):
@@ -95,6 +104,7 @@ class LeafEvidence(msgspec.Struct, frozen=True):
 
     update_indexes: tuple[int, ...]
     answers: Answers
+    screened_count: int = 0
 
 
 class RepeatEvidence(msgspec.Struct, frozen=True):
@@ -114,6 +124,15 @@ class AuditEvidence(msgspec.Struct, frozen=True):
     draw: AuditDraw | None = None
 
 
+class SampleEvidence(msgspec.Struct, frozen=True):
+    """All answers to the sample of `worker`, in the order of the log."""
+
+    worker: PublicKey
+    sequence_count: int = 0  # of its commitment; 0 without one
+    sketch: bytes | None = None  # that storage computed, if the update was revealed
+    reports: tuple[Signed[Report], ...] = ()
+
+
 class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     """The signed answers from which anyone can check measurements, audits, losses and pay."""
 
@@ -121,18 +140,13 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     mean: Digest | None = None
     gradients: tuple[tuple[Signed[SumClaim], ...], ...] = ()  # by score batch
     leaves: tuple[LeafEvidence, ...] = ()
-    confirmations: tuple[RepeatEvidence, ...] = ()
+    confirmations: tuple[RepeatEvidence, ...] = ()  # repeated row checks, also undecided ones
     disputes: tuple[RepeatEvidence, ...] = ()  # in the order of `RoundBody.juries`
     sums: tuple[Signed[SumClaim], ...] = ()
     steps: tuple[Answers, ...] = ()  # by step, then by part of the batch
     evaluation: Answers | None = None
     audits: tuple[AuditEvidence, ...] = ()
-    reviews: tuple[RepeatEvidence, ...] = ()
-    baseline_indexes: tuple[int, ...] = ()  # of reference updates
-    # (index, index of an equal update) of each update that was scored as a duplicate.
-    duplicates: tuple[tuple[int, int], ...] = ()
-    # The updates among the first `whole_row_reveal_count` reveals.
-    whole_row_indexes: tuple[int, ...] = ()
+    samples: tuple[SampleEvidence, ...] = ()  # in the order of the draw
     # All answers of the penalized validators, except to unfinished audits.
     penalized_reports: tuple[Signed[Report], ...] = ()
     penalized_claims: tuple[Signed[SumClaim], ...] = ()

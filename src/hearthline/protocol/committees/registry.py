@@ -32,6 +32,7 @@ class ValidatorStatistics:
     missed_count: int = 0
     dispute_count: int = 0
     token_count: int = 0
+    announced_count: int = 0  # replays of the round's own shards, which precede other audits
     suspension_reason: str | None = None
     is_slashable: bool = False
     answers: list[tuple["OpenTask", ReportEntry | SumEntry]] = field(default_factory=list)

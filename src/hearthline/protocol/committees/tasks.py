@@ -22,7 +22,7 @@ class AssignedCommit(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 class CommitsAssigned(_Event, frozen=True):
-    """The commitments whose row gradients to compute before their reveals, in this order."""
+    """The screened commitments whose row gradients to compute before their reveals, in order."""
 
     commits: tuple[AssignedCommit, ...]
 
@@ -42,7 +42,7 @@ class UpdateRevealed(_Event, frozen=True):
     blob: BlobRef
     check_seed: Seed
     preview: BlobRef | None = None  # if set, it is measured and checked instead of `blob`
-    has_whole_row: bool = False  # one row is checked, although `row_check_percent` is lower
+    is_screened: bool = True  # if not, its divergence and its row check are reported as 0
 
     @property
     def measured_blob(self) -> BlobRef:
@@ -73,7 +73,7 @@ class MeasureTask(_Event, frozen=True, tag="MeasureTask"):
 
 
 class RowTask(_Event, frozen=True, tag="RowTask"):
-    """Report a `RowCheck` for each of `updates`, which carry another validator's seeds."""
+    """Report a `RowCheck` for each of `updates`, with another validator's seeds, when idle."""
 
     task_id: int
     updates: tuple[UpdateRevealed, ...]
@@ -135,6 +135,19 @@ class AuditTask(_Event, frozen=True):
     shard: Shard
 
 
+class ReplayAnnounced(_Event, frozen=True):
+    """Train the whole `shard` of the open round, ahead of the audits of earlier rounds.
+
+    If its key commits, an `AuditTask` follows, which may name only a prefix of the shard.
+    """
+
+    shard: Shard
+
+
+class AnnouncementsEnded(_Event, frozen=True):
+    """The commits have closed. An announced replay without an `AuditTask` so far is not needed."""
+
+
 class TaskClosed(_Event, frozen=True):
     """Task `task_id` needs no answer any more."""
 
@@ -145,7 +158,9 @@ UpdateTask = ScoreTask | MeasureTask | RowTask
 UploadTask = GradientTask | SumTask
 ReportTask = UpdateTask | StepTask | EvaluationTask | AuditTask
 Task = UploadTask | ReportTask
-Event = CommitsAssigned | ScoringStarted | UpdateRevealed | SumInputAnnounced | Task | TaskClosed
+ReplayEvent = ReplayAnnounced | AnnouncementsEnded
+UpdateEvent = CommitsAssigned | ScoringStarted | UpdateRevealed | SumInputAnnounced
+Event = ReplayEvent | UpdateEvent | Task | TaskClosed
 
 
 class Feed(msgspec.Struct, frozen=True):

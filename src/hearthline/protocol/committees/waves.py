@@ -34,10 +34,9 @@ class Waves:
         self._first_open_index = 0  # of the first leaf of the wave that takes reveals
         self._unlocked_leaves: dict[Progress, dict[int, Leaf]] = {}  # by closed wave and index
         self._checked_states: dict[Progress, tuple[float | None, ...]] = {}
-        self._suspended = self._penalized = frozenset[int]()  # when the leaves last advanced
+        self._suspended = frozenset[int]()  # when the leaves last advanced
         self._timers: list[tuple[float, int]] = []  # a heap of (end of grace, leaf index)
         self._waiting_indexes: dict[int, set[int]] = defaultdict(set)  # by awaited validator
-        self._confirming_leaves: list[Leaf] = []  # locked, with a suspended checker's confirmation
 
     @property
     def unlocked_count(self) -> int:
@@ -81,14 +80,13 @@ class Waves:
         self.disputes.advance_disputes()
         registry, advanced = self._context.registry, []
         changed_indexes = self._pop_changed_indexes()
-        penalized = (registry.suspended - self._suspended) | (registry.penalized - self._penalized)
-        self._suspended, self._penalized = registry.suspended, registry.penalized
+        suspended, self._suspended = registry.suspended - self._suspended, registry.suspended
         for progress, leaves in list(self._unlocked_leaves.items()):
             indexes = {index for index in changed_indexes if index in leaves}
             if self._has_state_changed(progress):
                 indexes = set(leaves)
-            elif penalized:
-                indexes.update(i for i, leaf in leaves.items() if leaf.involves_any(penalized))
+            elif suspended:
+                indexes.update(i for i, leaf in leaves.items() if leaf.involves_any(suspended))
             # Backups can complete every quorum although most members of a small wave are absent.
             may_have_quorums = indexes and progress.end_ms is None
             if may_have_quorums and all(leaf.has_quorum for leaf in leaves.values()):
@@ -99,8 +97,6 @@ class Waves:
                 self._advance_leaf(leaf)
             if not leaves:
                 del self._unlocked_leaves[progress]
-        locked = self._confirming_leaves + [leaf for leaf in advanced if leaf.results]
-        self._confirming_leaves = [leaf for leaf in locked if not leaf.advance_confirmations()]
         return advanced
 
     def get_milestones(self) -> dict[str, int]:
@@ -137,13 +133,10 @@ class Waves:
         return tuple(leaf.evidence for leaf in self.leaves if leaf.evidence)
 
     def build_confirmation_evidence(self) -> tuple[RepeatEvidence, ...]:
-        """Return the counted reports of the locked confirmations."""
-        return tuple(
-            RepeatEvidence(item.update_indexes, item.checker, item.build_answers())
-            for leaf in self.leaves
-            for item in leaf.confirmations
-            if item.counted
-        )
+        """Return the answers to the repeated row checks."""
+        checks = (leaf.failed_checks for leaf in self.leaves if leaf.failed_checks)
+        evidence = (repeat.build_evidence() for item in checks for repeat in item.repeats)
+        return tuple(item for item in evidence if item.answers.reports)
 
     def _is_full(self, leaf: Leaf) -> bool:
         return len(leaf.updates) == MAX_LEAF_UPDATE_COUNT
@@ -164,11 +157,9 @@ class Waves:
         """Lock `leaf`, or note the time and the validators that it waits for."""
         if leaf.advance_leaf():
             del self._unlocked_leaves[leaf.progress][leaf.leaf_index]
-            self._context.reviewed_leaf_indexes.discard(leaf.leaf_index)
             for validator in leaf.absent:
                 self._context.changed_leaf_indexes |= self._waiting_indexes.pop(validator, set())
         elif leaf.next_check_ms < math.inf:
             heapq.heappush(self._timers, (leaf.next_check_ms, leaf.leaf_index))
-            for task in (leaf, *leaf.confirmations):
-                for validator in task.awaited:
-                    self._waiting_indexes[validator].add(leaf.leaf_index)
+            for validator in leaf.awaited:
+                self._waiting_indexes[validator].add(leaf.leaf_index)

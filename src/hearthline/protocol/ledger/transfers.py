@@ -26,3 +26,4 @@ class Transfer(msgspec.Struct, frozen=True, gc=False):
     reason: TransferReason
     audited_round: int  # of the update that was replayed, or else of the award or refund
     refunded: int = 0  # becomes pending
+    released: int = 0  # deferred until this audit; what is not `vested` of it becomes pending

@@ -1,29 +1,40 @@
 """Pending awards, the choice of updates to audit, and what an audit vests or forfeits.
 
-While the audit budget has room, each award has a separate account, and so its own replay. So has
-the award of an update without weight, while the ledger has room.
+While the audit budget has room, each award has a separate account, and so its own replay.
 
 Otherwise a key's awards share an account, and an audit replays one update, drawn secretly and in
 proportion to its award. It therefore passes with a probability equal to the honest share of the
 amount, so no mix of honest and dishonest updates can expect more than its honest awards. Half of a
 passed amount is held, and takes part in the next audit's draw with an independent sample, which
 makes every such mix a loss.
+
+Deferred updates have *claims*: accounts whose amounts are not spent, and dilute no award. An audit
+draws from a claim in the same way, and a pass releases it.
 """
 
-import itertools
 from collections import Counter
 from collections.abc import Iterable, Iterator, Sequence, Set
 
 import msgspec
 
-from hearthline.protocol.committees.audits import compute_audits_per_round
+from hearthline.protocol.committees.audits import (
+    compute_audits_per_round,
+    compute_settlement_margin,
+)
 from hearthline.protocol.committees.records import (
-    AuditProgress,
     AuditRequest,
     AuditResult,
     AuditTarget,
+    SampleDispute,
 )
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
+from hearthline.protocol.ledger.pending import (
+    AccountId,
+    PendingAccount,
+    build_claim_id,
+    build_separate_id,
+    get_key,
+)
 from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.tranches import DRAW_LIMIT, Tranche
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
@@ -35,59 +46,21 @@ SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half
 # An audit needs only `audit_size` auditors if a failure would forfeit a held amount of at least
 # 1 / MAX_COLLATERAL_RATIO of the audited one, which far exceeds what colluding auditors can win.
 MAX_COLLATERAL_RATIO = 4
-# For a key without vested pay. An active key's priority grows with the cube of its age, so it waits
-# 40% as long. With more, keys that always fail delay the others further (journal/audit-order.md).
-FIRST_AUDIT_PRIORITY_FACTOR = 16
-RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is deferred for this ** n rounds
+RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is postponed for this ** n rounds
 MAX_RETRY_DELAY = 27  # rounds
 MAX_AUDIT_BACKLOG_ROUNDS = 10  # with more pending audits, a key's awards share one
 MAX_BACKLOG_ACCOUNT_COUNT = 50_000  # pending accounts beyond the capacity; bounds a checkpoint
 
-AccountId = str  # KEY for a key's shared account, or KEY/ROUND for a separate one
+MAX_CLAIM_COUNT = 50_000  # beyond it, the oldest claims of keys without other pay expire
 
 
-class PendingAccount(msgspec.Struct, array_like=True, gc=False):
-    """Pending amounts of one key, from the newest to the oldest, with one audit at a time."""
+class Deferral(msgspec.Struct, frozen=True, gc=False):
+    """A claim to `amount` for the update `target`."""
 
-    unaudited: Tranche | None = None
-    in_audit: Tranche | None = None  # takes no further award, since auditors know its first sample
-    held: Tranche | None = None  # half of the amount that passed last; the next pass vests it
-    progress: AuditProgress | None = None
-    is_held_sampled: bool = False  # the audit of `in_audit` replays the sample of `held`
-    stall_count: int = 0  # of the current audit
-    retry_round: int = 0  # until which the current audit is deferred
-
-    @property
-    def amount(self) -> int:
-        """The key's pending amount."""
-        return sum(tranche.amount for tranche in self.tranches)
-
-    @property
-    def tranches(self) -> Iterator[Tranche]:
-        """The tranches that exist."""
-        return filter(None, (self.unaudited, self.in_audit, self.held))
-
-    @property
-    def next_tranche(self) -> Tranche:
-        """The tranche of the key's current or next audit."""
-        tranche = self.in_audit or self.unaudited or self.held
-        assert tranche is not None
-        return tranche
-
-    @property
-    def sampled_tranche(self) -> Tranche:
-        """The tranche whose sample the key's current or next audit replays."""
-        return self.held if self.held and self.is_held_sampled else self.next_tranche
-
-    @property
-    def audit_target(self) -> AuditTarget:
-        """The update that the key's current or next audit replays."""
-        return self.sampled_tranche.samples[0]
-
-    def reset_audit(self) -> None:
-        """Discard the state of the current audit."""
-        self.progress, self.is_held_sampled = None, False
-        self.stall_count = self.retry_round = 0
+    target: AuditTarget
+    amount: int
+    is_suspect: bool
+    dispute: SampleDispute | None = None
 
 
 class VestingLedger(msgspec.Struct):
@@ -95,66 +68,67 @@ class VestingLedger(msgspec.Struct):
 
     accounts: dict[str, PendingAccount] = {}
     pending_amount: int = 0
+    claims: dict[str, PendingAccount] = {}  # oldest first
+    deferred_amount: int = 0
     refunds: RefundLedger = msgspec.field(default_factory=RefundLedger)
     past_tolerances: list[tuple[int, float]] = []  # (last round, `audit_tolerance`), oldest first
+
+    @property
+    def needs_audits(self) -> bool:
+        """Whether any amount awaits an audit."""
+        return bool(self.pending_amount or self.claims)
+
+    def get_account(self, account_id: AccountId) -> PendingAccount:
+        """Return the account or the claim with `account_id`."""
+        return self.accounts.get(account_id) or self.claims[account_id]
+
+    def list_refuted_targets(self) -> list[AuditTarget]:
+        """Return the refuted samples that no audit has settled."""
+        claims = (item for item in self.claims.values() if item.dispute and item.dispute.is_refuted)
+        return [claim.audit_target for claim in claims]
+
+    def list_disputed_keys(self) -> set[PublicKey]:
+        """Return the keys with a sample that no audit has settled."""
+        return {get_key(item) for item, claim in self.claims.items() if claim.dispute}
+
+    def drop_disputes(self, excluded_auditors: Set[PublicKey]) -> None:
+        """Make a disputed claim an ordinary one if all its accusers have been shown to lie."""
+        for claim in self.claims.values():
+            if claim.dispute and not claim.in_audit:
+                accusers = {report.key for report in claim.dispute.accusations}
+                claim.dispute = None if accusers <= excluded_auditors else claim.dispute
 
     def sum_amounts_by_key(self) -> dict[PublicKey, int]:
         """Return each key's pending amount."""
         amounts: Counter[PublicKey] = Counter()
         for account_id, account in self.accounts.items():
-            amounts[_get_key(account_id)] += account.amount
+            amounts[get_key(account_id)] += account.amount
         return dict(amounts)
-
-    def list_audit_queue(
-        self, round_number: int, vested_keys: Set[PublicKey] = frozenset()
-    ) -> list[AccountId]:
-        """Return the accounts in audit order: unfinished audits, then by amount times squared age.
-
-        The age lets a small amount of a departed key overtake the growing amounts of active ones.
-        Deferred audits wait while there are others. Each one also lowers the priority of other
-        updates of its round, whose model may be lost.
-        """
-        accounts = self.accounts
-        deferred = (account for account in accounts.values() if account.retry_round > round_number)
-        deferred_counts = Counter(account.audit_target.round_number for account in deferred)
-
-        def get_priority(account_id: AccountId) -> tuple[bool, int]:
-            account = accounts[account_id]
-            tranche = account.next_tranche
-            priority = tranche.amount * (round_number - tranche.first_round) ** 2
-            has_vested = _get_key(account_id) in vested_keys
-            if not (account.held or has_vested):
-                priority *= FIRST_AUDIT_PRIORITY_FACTOR
-            deferred_count = deferred_counts.get(tranche.samples[0].round_number, 0)
-            return account.in_audit is not None, priority >> 2 * deferred_count
-
-        blocked_ids = self._find_blocked_accounts()
-        ids = [item for item in accounts if item not in blocked_ids]
-        due_ids = [item for item in ids if accounts[item].retry_round <= round_number]
-        queue = sorted(due_ids or ids, key=get_priority, reverse=True)
-        return self._interleave_queue(queue, round_number)
 
     def build_requests(
         self, ids: Sequence[AccountId], parameters: Parameters, seed: Seed
     ) -> Iterator[AuditRequest]:
         """Yield the next audit of each of `ids`. `seed`, which is never disclosed, draws them."""
         for account_id in ids:
-            account = self.accounts[account_id]
+            account = self.get_account(account_id)
             tranche, held = account.next_tranche, account.held
             collateral = held.amount if held and held is not tranche else 0
             if account.in_audit is None:
                 draw = int(hash_tagged("held-sample", seed, account_id), 16)
-                account.is_held_sampled = draw % (collateral + tranche.amount) < collateral
+                account.is_held_sampled = draw % max(1, collateral + tranche.amount) < collateral
             size = get_auditor_count(parameters, tranche.amount, collateral)
+            size = compute_settlement_margin(parameters) if account.dispute else size
             target = account.audit_target
             tolerances = (
                 item for last, item in self.past_tolerances if target.round_number <= last
             )
-            yield AuditRequest(target, size, account.progress, next(tolerances, None))
+            yield AuditRequest(
+                target, size, account.progress, next(tolerances, None), account.dispute
+            )
 
     def start_audits(self, ids: Sequence[AccountId]) -> None:
         """Record that the requests of `ids` have been disclosed to auditors."""
-        for account in map(self.accounts.__getitem__, ids):
+        for account in map(self.get_account, ids):
             account.in_audit = account.next_tranche
             if account.in_audit is account.unaudited:
                 account.unaudited = None
@@ -170,13 +144,15 @@ class VestingLedger(msgspec.Struct):
         unfinished_audits: Sequence[AuditRequest],
         *,
         separate_keys: Set[PublicKey] = frozenset(),
+        deferrals: Sequence[Deferral] = (),
+        max_released_amount: int = DRAW_LIMIT,
     ) -> list[Transfer]:
-        """Add a round's `awards`, apply its `audits`, and return the transfers.
+        """Add a round's `awards` and `deferrals`, apply its `audits`, and return the transfers.
 
         `sample_seed` is never disclosed, so no key knows which of its updates will be replayed.
         """
         for request in unfinished_audits:
-            account = self.accounts[self._find_account_id(request.target)]
+            account = self.get_account(self._find_account_id(request.target))
             account.progress = request.progress
             if request.is_stalled and account.retry_round <= round_number:
                 account.stall_count += 1
@@ -194,11 +170,12 @@ class VestingLedger(msgspec.Struct):
             if award.target.shard.worker in replayed_keys:
                 transfers.append(_build_vesting(award.target, award.amount))
             elif award.target.shard.worker in separate_keys:
-                self._add_award(_build_separate_id(award.target), round_number, award, draws, 1)
+                self._add_award(build_separate_id(award.target), round_number, award, draws, 1)
             else:
                 self._add_award(award.target.shard.worker, round_number, award, draws, 1)
         claim_draws = draw_integers(sample_seed, len(awards), DRAW_LIMIT, "claims").tolist()
         self.refunds.add_claims(round_number, awards, claim_draws)
+        self._add_deferrals(round_number, sample_seed, deferrals)
         # Failures come first, so that they also forfeit what another audit of the key would vest.
         failed_keys = {audit.target.shard.worker for audit in audits if not audit.is_passed}
         forfeited_amounts = self._remove_accounts(failed_keys)
@@ -210,9 +187,14 @@ class VestingLedger(msgspec.Struct):
                 reason = TransferReason.AUDIT_FAILED
                 transfers.append(Transfer(key, 0, amount, reason, target.round_number))
             elif target.round_number < round_number and key not in failed_keys:
-                amount = self._release_audited(self._find_account_id(target), round_number)
-                transfers.append(_build_vesting(target, amount))
-        self.pending_amount -= sum(item.vested + item.forfeited for item in transfers)
+                if (account_id := self._find_account_id(target)) in self.claims:
+                    limits = (round_number, sample_seed, max_released_amount)
+                    transfers.append(self._release_claim(account_id, *limits))
+                    max_released_amount -= transfers[-1].released
+                else:
+                    amount = self._vest_audited(account_id, round_number)
+                    transfers.append(_build_vesting(target, amount))
+        self.pending_amount += sum(t.released - t.vested - t.forfeited for t in transfers)
         return transfers
 
     def waive_audits(self, last_round: int) -> list[Transfer]:
@@ -229,16 +211,39 @@ class VestingLedger(msgspec.Struct):
                 else:
                     account.in_audit = later
                 account.reset_audit()
-                key, amount = _get_key(account_id), previous_amount - account.amount
+                key, amount = get_key(account_id), previous_amount - account.amount
                 transfers.append(Transfer(key, amount, 0, TransferReason.AUDIT_WAIVED, number))
                 self.pending_amount -= amount
                 if not account.amount:
                     del self.accounts[account_id]
         return transfers
 
+    def expire_claims(self, opening: RoundOpening, proven_keys: Set[PublicKey]) -> bool:
+        """Drop the claims that will get no audit, and return whether one was a disputed sample.
+
+        A key without other pay may be one of any number of Sybils. Waived rounds cannot be
+        replayed, and a deferred update is paid only after a replay.
+        """
+        if not self.claims:
+            return False
+        parameters, kept_keys = opening.parameters, {*proven_keys, *map(get_key, self.accounts)}
+        oldest_round = opening.round_number - parameters.slot_retention_rounds
+        has_dropped_dispute = False
+        for claim_id, claim in list(self.claims.items()):
+            if claim.in_audit:
+                if claim.audit_target.round_number <= parameters.last_waived_round:
+                    has_dropped_dispute |= claim.dispute is not None
+                    self._close_claim_audit(claim_id)
+            elif not (claim.dispute or get_key(claim_id) in kept_keys):
+                is_old = claim.is_suspect and claim.next_tranche.first_round < oldest_round
+                if is_old or len(self.claims) > MAX_CLAIM_COUNT:
+                    self.deferred_amount -= self.claims.pop(claim_id).amount
+        return has_dropped_dispute
+
     def describe_stalled_audits(self) -> str | None:
         """Return the remedy for the oldest audit that has stalled repeatedly, if there is one."""
-        stalled = [item.sampled_tranche for item in self.accounts.values() if item.stall_count > 1]
+        accounts = (*self.accounts.values(), *self.claims.values())
+        stalled = [item.sampled_tranche for item in accounts if item.stall_count > 1]
         if not stalled:
             return None
         tranche = min(stalled, key=lambda item: item.samples[0].round_number)
@@ -252,7 +257,7 @@ class VestingLedger(msgspec.Struct):
 
     def count_departed_accounts(self, active_keys: Set[PublicKey]) -> int:
         """Return the number of accounts that belong to none of `active_keys`."""
-        return sum(_get_key(account_id) not in active_keys for account_id in self.accounts)
+        return sum(get_key(account_id) not in active_keys for account_id in self.accounts)
 
     def build_refund_inputs(self, max_amount: int) -> RefundInputs:
         """Return the inputs of the refunds that are due, up to `max_amount`."""
@@ -280,47 +285,64 @@ class VestingLedger(msgspec.Struct):
     def list_samples(self) -> list[AuditTarget]:
         """Return every update that an audit may still replay."""
         samples = [claim.sample for item in self.refunds.periods for claim in item.claims.values()]
-        for account in self.accounts.values():
+        for account in (*self.accounts.values(), *self.claims.values()):
             for tranche in account.tranches:
                 samples += tranche.samples
                 samples += (part.sample for part in tranche.parts if part.sample)
         return samples
 
     def _find_account_id(self, target: AuditTarget) -> AccountId:
-        """Return the account whose audit replays `target`."""
-        separate_id = _build_separate_id(target)
-        return separate_id if separate_id in self.accounts else target.shard.worker
+        """Return the account or claim whose audit replays `target`."""
+        key, separate_id = target.shard.worker, build_separate_id(target)
+        for claim_id in (build_claim_id(separate_id), build_claim_id(key)):
+            if (claim := self.claims.get(claim_id)) and claim.audit_target == target:
+                return claim_id
+        return separate_id if separate_id in self.accounts else key
 
-    def _find_blocked_accounts(self) -> set[AccountId]:
-        """Return the shared accounts with a refund whose sample still awaits its own audit."""
-        accounts = self.accounts
-        keys = {key for item in accounts if (key := _get_key(item)) != item and key in accounts}
-        return {
-            key
-            for key in keys
-            for tranche in accounts[key].tranches
-            if _build_separate_id(tranche.samples[0]) in accounts
-        }
+    def _add_deferrals(self, round_number: int, seed: Seed, deferrals: Sequence[Deferral]) -> None:
+        """A disputed sample has its own claim, so that its audit replays that update."""
+        awards = [Award(item.target, item.amount) for item in deferrals]
+        for deferral, (award, draws) in zip(
+            deferrals, _attach_draws(awards, seed, "deferrals"), strict=True
+        ):
+            target = deferral.target
+            account_id = build_separate_id(target) if deferral.dispute else target.shard.worker
+            new_claim = PendingAccount(is_suspect=True, dispute=deferral.dispute)
+            claim = self.claims.setdefault(build_claim_id(account_id), new_claim)
+            claim.is_suspect &= deferral.is_suspect
+            _add_to_account(claim, round_number, award, draws, 1)
+            self.deferred_amount += deferral.amount
 
-    def _interleave_queue(self, queue: list[AccountId], round_number: int) -> list[AccountId]:
-        """Give every second new audit to an account with an award of the last round.
+    def _close_claim_audit(self, claim_id: AccountId) -> Tranche:
+        """Remove and return the audited part of a claim."""
+        claim = self.claims[claim_id]
+        tranche, claim.in_audit = claim.next_tranche, None
+        claim.reset_audit()
+        self.deferred_amount -= tranche.amount
+        if claim.unaudited is None:
+            del self.claims[claim_id]
+        return tranche
 
-        Keys that have left can then at most double the wait of those that stay.
-        """
-        started_ids: list[AccountId] = []
-        groups: tuple[list[AccountId], list[AccountId]] = ([], [])
-        for account_id in queue:
-            account = self.accounts[account_id]
-            is_active = account.next_tranche.parts[-1].round_number == round_number - 1
-            group = started_ids if account.in_audit else groups[(round_number + is_active) % 2]
-            group.append(account_id)
-        return [*started_ids, *filter(None, itertools.chain(*itertools.zip_longest(*groups)))]
+    def _release_claim(
+        self, claim_id: AccountId, round_number: int, seed: Seed, max_amount: int
+    ) -> Transfer:
+        """Pay a claim whose audit has passed. Of several updates, half awaits the second sample."""
+        key, tranche = get_key(claim_id), self._close_claim_audit(claim_id)
+        amount = min(tranche.amount, max_amount)
+        if pending_amount := amount // 2 if tranche.award_count > 1 else 0:
+            awards = [Award(tranche.samples[1], pending_amount)]
+            award, draws = next(_attach_draws(awards, seed, "release", key))
+            self._add_award(key, round_number, award, draws, SAMPLE_COUNT)
+        number, reason = tranche.samples[0].round_number, TransferReason.AUDIT_PASSED
+        return Transfer(key, amount - pending_amount, 0, reason, number, released=amount)
 
     def _remove_accounts(self, keys: Set[PublicKey]) -> Counter[PublicKey]:
-        """Remove every account of `keys`, and return each key's amount."""
+        """Remove every account and claim of `keys`, and return each key's pending amount."""
+        for claim_id in [item for item in self.claims if get_key(item) in keys]:
+            self.deferred_amount -= self.claims.pop(claim_id).amount
         amounts: Counter[PublicKey] = Counter()
-        for account_id in [item for item in self.accounts if _get_key(item) in keys]:
-            amounts[_get_key(account_id)] += self.accounts.pop(account_id).amount
+        for account_id in [item for item in self.accounts if get_key(item) in keys]:
+            amounts[get_key(account_id)] += self.accounts.pop(account_id).amount
         return amounts
 
     def _find_unaudited_rounds(self) -> dict[PublicKey, int]:
@@ -328,7 +350,7 @@ class VestingLedger(msgspec.Struct):
         first_rounds: dict[PublicKey, int] = {}
         for account_id, account in self.accounts.items():
             if (tranche := account.in_audit or account.unaudited) and account.stall_count <= 1:
-                key, number = _get_key(account_id), tranche.first_round
+                key, number = get_key(account_id), tranche.first_round
                 first_rounds[key] = min(number, first_rounds.get(key, number))
         return first_rounds
 
@@ -340,20 +362,11 @@ class VestingLedger(msgspec.Struct):
         draws: Sequence[int],
         award_count: int,
     ) -> None:
-        """Add to the account's unaudited tranche, by weighted reservoir sampling."""
-        target, amount = award.target, award.amount
         if (account := self.accounts.get(account_id)) is None:
             account = self.accounts[account_id] = PendingAccount()
-        if (tranche := account.unaudited) is None:
-            tranche = account.unaudited = Tranche(0, round_number, 0, [target] * SAMPLE_COUNT)
-        tranche.add_part(target, amount, draws[SAMPLE_COUNT])
-        tranche.amount += amount
-        tranche.award_count += award_count
-        for index, draw in enumerate(draws[:SAMPLE_COUNT]):
-            if draw % tranche.amount < amount:
-                tranche.samples[index] = target
+        _add_to_account(account, round_number, award, draws, award_count)
 
-    def _release_audited(self, account_id: AccountId, round_number: int) -> int:
+    def _vest_audited(self, account_id: AccountId, round_number: int) -> int:
         """Close the passed audit of `account_id`, and return the amount that vests."""
         account = self.accounts[account_id]
         tranche, previous_amount = account.next_tranche, account.amount
@@ -388,15 +401,10 @@ def count_first_audits(opening: RoundOpening) -> int:
 def select_separate_keys(
     opening: RoundOpening, updates: Iterable[UpdateResult], account_count: int
 ) -> set[PublicKey]:
-    """Return the keys of `updates` that get separate accounts beside `account_count` others.
-
-    An update without weight has failed a test of its round, so no other update may vouch for it.
-    """
-    weights = {update.commit.key: update.weight for update in updates if update.reward}
-    if account_count + len(weights) <= MAX_AUDIT_BACKLOG_ROUNDS * count_first_audits(opening):
-        return set(weights)
-    keys = {key for key, weight in weights.items() if not weight}
-    return keys if account_count + len(keys) <= MAX_BACKLOG_ACCOUNT_COUNT else set()
+    """Return the keys of `updates` that get separate accounts beside `account_count` others."""
+    keys = {update.commit.key for update in updates if update.reward}
+    has_room = account_count + len(keys) <= MAX_AUDIT_BACKLOG_ROUNDS * count_first_audits(opening)
+    return keys if has_room else set()
 
 
 def describe_backlog(opening: RoundOpening, departed_count: int) -> str | None:
@@ -410,12 +418,19 @@ def describe_backlog(opening: RoundOpening, departed_count: int) -> str | None:
     )
 
 
-def _build_separate_id(target: AuditTarget) -> AccountId:
-    return f"{target.shard.worker}/{target.round_number}"
-
-
-def _get_key(account_id: AccountId) -> PublicKey:
-    return account_id.partition("/")[0]
+def _add_to_account(
+    account: PendingAccount, round_number: int, award: Award, draws: Sequence[int], award_count: int
+) -> None:
+    """Add to the account's unaudited tranche, by weighted reservoir sampling."""
+    target, amount = award.target, award.amount
+    if (tranche := account.unaudited) is None:
+        tranche = account.unaudited = Tranche(0, round_number, 0, [target] * SAMPLE_COUNT)
+    tranche.add_part(target, amount, draws[SAMPLE_COUNT])
+    tranche.amount += amount
+    tranche.award_count += award_count
+    for index, draw in enumerate(draws[:SAMPLE_COUNT]):
+        if amount and draw % tranche.amount < amount:
+            tranche.samples[index] = target
 
 
 def _attach_draws(

@@ -1,112 +1,160 @@
-"""Established workers: the keys whose recent rewards hold a slot for them."""
+"""What the pool remembers of each worker key: its claim to a slot, and whether it is vetted."""
 
-import itertools
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Set
 
 import msgspec
-import numpy as np
 
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.ledger.transfers import TransferReason
-from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import RoundBody, RoundHeader
+from hearthline.protocol.records import RoundBody, RoundHeader, RoundOpening
+from hearthline.protocol.scoring.decisions import Standing
 
 # Holding a slot therefore costs at least a quarter of an honest worker's training.
 SLOT_ROUNDS_PER_SHARD = 4
 MAX_HELD_PERCENT = 95  # of the capacity, so that no set of keys can exclude all newcomers
 FULL_PERCENT = 90  # of the capacity; with this many updates, a held slot can exclude another key
+MAX_IDLE_ROUND_COUNT = 5000  # after which an absent key is no longer vetted; bounds a checkpoint
 
 
 class WorkerStanding(msgspec.Struct, array_like=True, gc=False):
-    """One key's claim to a slot."""
+    """One key's history."""
 
-    round_count: int  # further training rounds in which the slot is held
+    round_count: int  # further training rounds with a claim to a slot; negative since it ended
     has_vested: bool = False
-    has_passed_full_shard: bool = False  # an audit has reproduced a full shard of the key
+    is_vetted: bool = False  # an audit has reproduced a full shard, or the operator named the key
+    has_withheld: bool = False  # it revealed nothing for its last reservation
+    is_flagged: bool = False  # its last update failed a test
+
+    @property
+    def is_proven(self) -> bool:
+        """Whether the key has cost more than a ticket."""
+        return self.has_vested or self.is_vetted
 
 
 class EstablishedWorkers(msgspec.Struct):
-    """The standing of each established key, oldest key first."""
+    """The standing of each key that is vetted or has a claim to a slot, oldest key first."""
 
     standings: dict[str, WorkerStanding] = {}
+    named_keys: list[PublicKey] = []  # that the operator has vetted since the last final round
 
-    def select_slot_holders(self, parameters: Parameters, capacity: int) -> set[PublicKey]:
-        """Return the keys that need no ticket in a round with `capacity` slots."""
-        holders = set(parameters.reference_workers[:capacity])
+    def select_slot_holders(self, opening: RoundOpening) -> set[PublicKey]:
+        """Return the keys that need no ticket in the round of `opening`."""
+        parameters, unvetted_count = opening.parameters, 0
+        holders = set(parameters.reference_workers[: opening.capacity])
         ranking = sorted(
             self.standings.items(),
-            key=lambda item: (item[1].has_vested, item[1].round_count),
+            key=lambda item: (item[1].round_count > 0, item[1].is_proven, item[1].round_count),
             reverse=True,
         )
         for key, standing in ranking:
-            percent = 100 if standing.has_vested else parameters.reserved_percent
-            if len(holders) >= capacity * min(percent, MAX_HELD_PERCENT) // 100:
+            is_preferred = standing.is_proven and standing.round_count > 0
+            percent = min(100 if is_preferred else parameters.reserved_percent, MAX_HELD_PERCENT)
+            if len(holders) >= opening.capacity * percent // 100:
                 break
-            holders.add(key)
+            if standing.is_vetted or unvetted_count < opening.newcomer_capacity * percent // 100:
+                unvetted_count += not standing.is_vetted and key not in holders
+                holders.add(key)
         return holders
 
-    def list_vested_keys(self) -> set[PublicKey]:
-        """Return the established keys that have vested pay."""
-        return {key for key, item in self.standings.items() if item.has_vested}
+    def get_standing(self, key: PublicKey, *, is_late: bool = False) -> Standing:
+        """Return the standing of a reservation by `key`, which is no reference worker."""
+        standing = self.standings.get(key)
+        if standing is None or not standing.is_vetted:
+            return Standing.UNVETTED
+        if standing.has_withheld:
+            return Standing.UNDELIVERED
+        return Standing.LATE if is_late else Standing.ELIGIBLE
 
-    def list_audited_keys(self) -> set[PublicKey]:
-        """Return the established keys that have passed the audit of a full shard."""
-        return {key for key, item in self.standings.items() if item.has_passed_full_shard}
+    def list_proven_keys(self) -> set[PublicKey]:
+        """Return the keys that are vetted or have vested pay."""
+        return {key for key, item in self.standings.items() if item.is_proven}
+
+    def list_vetted_keys(self) -> set[PublicKey]:
+        """Return the keys that are vetted."""
+        return {key for key, item in self.standings.items() if item.is_vetted}
+
+    def list_flagged_keys(self) -> set[PublicKey]:
+        """Return the keys whose last update failed a test."""
+        return {key for key, item in self.standings.items() if item.is_flagged}
+
+    def vet_workers(self, keys: Iterable[PublicKey]) -> None:
+        """Vet `keys` without an audit, and give each the claim to a slot that one shard earns."""
+        for key in keys:
+            standing = self.standings.setdefault(key, WorkerStanding(0))
+            if not standing.is_vetted:
+                standing.is_vetted = True
+                standing.round_count = max(standing.round_count, SLOT_ROUNDS_PER_SHARD)
+                self.named_keys.append(key)
 
     def add_round(
-        self, body: RoundBody, header: RoundHeader, accepted_counts: Mapping[PublicKey, int]
+        self, body: RoundBody, header: RoundHeader, reserved_keys: Set[PublicKey] = frozenset()
     ) -> None:
-        """Extend the slots of rewarded keys, and drop expired ones and those of failed audits.
+        """Apply a final round. A record does not have its `reserved_keys`, which vet nobody."""
+        if body.opening.capacity and header.abandon_reason is None:
+            self._renew_slots(body, count_accepted_sequences(body))
+            self._record_deliveries(body, reserved_keys)
+        self._apply_audits(body)
+        self.named_keys = []
 
-        An unaudited update may have cost nothing. In a full round, it therefore holds a slot only
-        for a key that has just won one with a ticket.
+    def _renew_slots(self, body: RoundBody, accepted_counts: dict[PublicKey, int]) -> None:
+        """An unaudited update may have cost nothing. In a full round, it therefore holds a slot
+        only for a key that has just won one with a ticket.
         """
         opening, standings = body.opening, self.standings
         shard_size = opening.procedure.shard_sequence_count
         limit = opening.parameters.slot_retention_rounds
-        requires_vesting = 100 * len(accepted_counts) >= FULL_PERCENT * opening.capacity
-        elapsed_count = bool(opening.capacity and header.abandon_reason is None)
+        unvetted_count = sum(
+            not item.standing.is_vetted and item.commit.key in accepted_counts
+            for item in body.updates
+        )
+        is_full = 100 * len(accepted_counts) >= FULL_PERCENT * opening.capacity
+        is_full |= 100 * unvetted_count >= FULL_PERCENT * opening.newcomer_capacity
         new_counts, expired_keys = dict(accepted_counts), []
         for key, standing in standings.items():
-            round_count = standing.round_count - elapsed_count
+            round_count = standing.round_count - 1
             sequence_count = new_counts.pop(key, 0)
-            if sequence_count and (standing.has_vested or not requires_vesting):
-                round_count += SLOT_ROUNDS_PER_SHARD * sequence_count // shard_size
-                round_count = min(limit, round_count)
+            if sequence_count and (standing.is_proven or not is_full):
+                earned_count = SLOT_ROUNDS_PER_SHARD * sequence_count // shard_size
+                round_count = min(limit, max(0, round_count) + earned_count)
             standing.round_count = round_count
-            if round_count <= 0:
+            if round_count <= (-MAX_IDLE_ROUND_COUNT if standing.is_vetted else 0):
                 expired_keys.append(key)
         for key in expired_keys:
             del standings[key]
         for key, sequence_count in new_counts.items():
             if round_count := SLOT_ROUNDS_PER_SHARD * sequence_count // shard_size:
                 standings[key] = WorkerStanding(min(limit, round_count))
-        for audit in body.audits:
-            shard = audit.target.shard
-            if audit.is_passed and shard.worker in accepted_counts:
-                standings.setdefault(shard.worker, WorkerStanding(min(limit, 1)))
+
+    def _record_deliveries(self, body: RoundBody, reserved_keys: Set[PublicKey]) -> None:
+        for key in reserved_keys & self.standings.keys():
+            self.standings[key].has_withheld = True
+        for update in body.updates:
+            if update.reveal and (standing := self.standings.get(update.commit.key)):
+                reason = update.deferral_reason
+                standing.has_withheld = False
+                standing.is_flagged = reason is not None and reason.is_failed_test
+
+    def _apply_audits(self, body: RoundBody) -> None:
+        """A passed audit gives an active key a slot, and a failed one ends the key's standing."""
+        standings, shard_size = self.standings, body.opening.procedure.shard_sequence_count
+        active_keys = {item.commit.key for item in body.updates if item.credit}
+        for shard in (audit.target.shard for audit in body.audits if audit.is_passed):
+            is_full_shard = shard.sequence_count >= shard_size
+            if is_full_shard or shard.worker in active_keys:
+                standing = standings.setdefault(shard.worker, WorkerStanding(0))
+                standing.round_count = max(standing.round_count, int(shard.worker in active_keys))
+                standing.is_vetted |= is_full_shard
         for transfer in body.transfers:
             if transfer.reason is TransferReason.AUDIT_FAILED:
                 standings.pop(transfer.key, None)
-            elif transfer.key in standings and not transfer.refunded:
+            elif transfer.key in standings and transfer.reason is not TransferReason.REFUND:
                 standings[transfer.key].has_vested = True
-        for audit in body.audits:
-            shard = audit.target.shard
-            if audit.is_passed and shard.sequence_count >= shard_size and shard.worker in standings:
-                standings[shard.worker].has_passed_full_shard = True
 
 
 def count_accepted_sequences(body: RoundBody) -> dict[PublicKey, int]:
-    """Return the sequence count of each key whose update has credit."""
-    commits = (update.commit for update in body.updates if update.credit)
-    return {commit.key: commit.body.sequence_count for commit in commits}
-
-
-def encode_key_mask(keys: Iterable[PublicKey], selected_keys: set[PublicKey]) -> bytes:
-    """Return one bit for each of `keys`, set for those in `selected_keys`; the highest is first."""
-    return np.packbits(np.array([key in selected_keys for key in keys], bool)).tobytes()
-
-
-def decode_key_mask(keys: Iterable[PublicKey], mask: bytes) -> set[PublicKey]:
-    """Return those of `keys` whose bit in `mask` is set."""
-    return set(itertools.compress(keys, np.unpackbits(np.frombuffer(mask, np.uint8))))
+    """Return the sequence count of each update with credit, unless it is a deferred newcomer's."""
+    return {
+        update.commit.key: update.commit.body.sequence_count
+        for update in body.updates
+        if update.credit and (update.deferral_reason is None or update.standing.is_vetted)
+    }

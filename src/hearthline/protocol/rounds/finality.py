@@ -1,6 +1,6 @@
 """Finalization: the round's record, its rewards, transfers and slashes, and the next pool state."""
 
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set
 from dataclasses import dataclass, field
 
 import msgspec
@@ -10,6 +10,7 @@ from hearthline.protocol.committees.committees import CommitteeResults, ScoredUp
 from hearthline.protocol.committees.records import AuditTarget, ValidatorResult
 from hearthline.protocol.crypto import (
     Digest,
+    PublicKey,
     Seed,
     derive_round_seed,
     derive_signing_key,
@@ -17,7 +18,7 @@ from hearthline.protocol.crypto import (
 )
 from hearthline.protocol.ledger.refunds import Award, RefundInputs
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
-from hearthline.protocol.ledger.vesting import describe_backlog, select_separate_keys
+from hearthline.protocol.ledger.vesting import Deferral, describe_backlog, select_separate_keys
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
@@ -29,11 +30,17 @@ from hearthline.protocol.records import (
     compute_body_digest,
     compute_header_digest,
 )
-from hearthline.protocol.rounds.established import count_accepted_sequences, encode_key_mask
+from hearthline.protocol.rounds.established import count_accepted_sequences
 from hearthline.protocol.rounds.round import Round
+from hearthline.protocol.scoring.credit import Credit
+from hearthline.protocol.scoring.decisions import DeferralReason, FallbackReason
 from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.scoring.reference import compute_next_reference
-from hearthline.protocol.scoring.rewards import compute_paid_credits, compute_rewards
+from hearthline.protocol.scoring.rewards import (
+    PayInput,
+    compute_validator_rewards,
+    compute_worker_rewards,
+)
 from hearthline.protocol.training.schedule import advance_schedule, choose_step
 
 _UPDATES_PER_SLICE = 500  # about 4 ms
@@ -46,7 +53,7 @@ class _WorkerSettlement:
     updates: list[UpdateResult] = field(default_factory=list)
     encoded_updates: list[msgspec.Raw] = field(default_factory=list)
     awards: list[Award] = field(default_factory=list)
-    audited_key_mask: bytes = b""
+    deferrals: list[Deferral] = field(default_factory=list)  # without their disputes
     body_buffer: bytearray = field(default_factory=bytearray)
 
 
@@ -58,22 +65,20 @@ class FinalityCache:
         self._settlement = _WorkerSettlement()
         self._slices: Iterator[None] = iter(())
 
-    def prepare_workers(
-        self, pool: PoolState, round_: Round, scores: Mapping[int, ScoredUpdate]
-    ) -> Iterator[None]:
+    def prepare_workers(self, round_: Round, scores: Mapping[int, ScoredUpdate]) -> Iterator[None]:
         """Return an iterator that runs the remaining slices of `settle_workers`."""
         reveal_count = len(round_.submissions.reveals)
         if self._inputs != (round_.number, round_.abandon_reason, reveal_count, scores):
             scores, self._settlement = {**scores}, _WorkerSettlement()
             self._inputs = (round_.number, round_.abandon_reason, reveal_count, scores)
-            self._slices = _settle_workers(self._settlement, pool, round_, scores)
+            self._slices = _settle_workers(self._settlement, round_, scores)
         return self._slices
 
     def settle_workers(
-        self, pool: PoolState, round_: Round, scores: Mapping[int, ScoredUpdate]
+        self, round_: Round, scores: Mapping[int, ScoredUpdate]
     ) -> _WorkerSettlement:
-        """Return the workers' results for `scores`, without changing `pool`."""
-        list(self.prepare_workers(pool, round_, scores))
+        """Return the workers' results for `scores`."""
+        list(self.prepare_workers(round_, scores))
         return self._settlement
 
 
@@ -84,14 +89,16 @@ def finalize_round(
     results = round_.committees.build_results()
     if round_.abandon_reason is not None:
         results = _discard_outcomes(results)
-    workers = cache.settle_workers(pool, round_, results.updates)
+    workers = cache.settle_workers(round_, results.updates)
     sample_seed = derive_round_seed(secret, "audit-samples", pool.job_number, round_.number)
+    disputed_keys = pool.vesting.list_disputed_keys()
     body = _settle_round(pool, round_, results, workers, sample_seed)
     digest = compute_body_digest(
         replace(body, updates=workers.encoded_updates), workers.body_buffer
     )
-    header = _build_header(round_, body, digest, results.evaluation_loss)
+    header = _build_header(round_, body, digest, results)
     _advance_pool(pool, round_, header, body)
+    _advance_fallback(pool, header, body, disputed_keys.union(results.sample_disputes))
     statement = HeaderStatement(round_.number, pool.previous_digest)
     signature = sign_message(derive_signing_key(secret), pool_id, statement).signature
     token_counts = [
@@ -108,14 +115,12 @@ def finalize_round(
 def _discard_outcomes(results: CommitteeResults) -> CommitteeResults:
     """Remove whatever moves money: the fault that stopped the round may have falsified it."""
     validators = [replace(item, pay_units=0, is_slashable=False) for item in results.validators]
-    return results._replace(updates={}, validators=validators, audits=[], unfinished_audits=[])
+    results = results._replace(updates={}, validators=validators, audits=[], unfinished_audits=[])
+    return results._replace(sample_disputes={}, fallback_reason=None)
 
 
 def _settle_workers(
-    settlement: _WorkerSettlement,
-    pool: PoolState,
-    round_: Round,
-    scores: Mapping[int, ScoredUpdate],
+    settlement: _WorkerSettlement, round_: Round, scores: Mapping[int, ScoredUpdate]
 ) -> Iterator[None]:
     """Fill `settlement`, and yield after each slice of the work."""
     assert round_.challenge is not None
@@ -123,29 +128,50 @@ def _settle_workers(
     commits, shards, reveals = submissions.commits, submissions.shards, submissions.reveals
     is_abandoned = round_.abandon_reason is not None
     zero_reason = ZeroReason.ROUND_ABANDONED if is_abandoned else ZeroReason.NOT_REVEALED
-    unscored = ScoredUpdate(None, False, (), zero_reason, 0, 0)
+    unscored = ScoredUpdate(Credit(zero_reason))
     outcomes = [scores.get(index, unscored) for index in range(len(commits))]
-    audited_keys = pool.established.list_audited_keys()
-    credits = [outcome.credit for outcome in outcomes]
-    paid_credits = compute_paid_credits(opening, shards, credits, audited_keys)
-    rewards = compute_rewards(opening, round_.challenge.rules, paid_credits, ())
-    rows = zip(commits, shards, outcomes, rewards.workers, rewards.undiluted_workers, strict=True)
-    for index, (commit, shard, outcome, reward, claim) in enumerate(rows):
+    standings = submissions.admission.standings
+    inputs = [
+        PayInput(
+            result.credit, shard.sequence_count, standings[shard.worker], result.deferral_reason
+        )
+        for shard, (result, *_) in zip(shards, outcomes, strict=True)
+    ]
+    rewards = compute_worker_rewards(opening, round_.challenge.rules, inputs)
+    rows = zip(commits, shards, outcomes, *rewards, strict=True)
+    for index, (commit, shard, outcome, reward, undiluted, deferred) in enumerate(rows):
         if index % _UPDATES_PER_SLICE == 0:
             yield
-        if (entry := reveals.get(index)) is None:
-            result = UpdateResult(commit, None, None, *outcome, reward)
-        else:
-            reveal, digest = entry.message.body, entry.preview.digest if entry.preview else None
-            result = UpdateResult(commit, reveal, entry.arrival_ms, *outcome, reward, digest)
+        entry, reason = reveals.get(index), outcome.result.deferral_reason
+        result = UpdateResult(
+            commit=commit,
+            reveal=entry.message.body if entry else None,
+            arrival_ms=entry.arrival_ms if entry else None,
+            measurement=outcome.measurement,
+            has_false_row=outcome.has_false_row,
+            scorers=outcome.scorers,
+            zero_reason=outcome.result.zero_reason,
+            credit=outcome.result.credit,
+            weight=outcome.result.weight,
+            reward=reward,
+            preview_digest=entry.preview.digest if entry and entry.preview else None,
+            standing=standings[commit.key],
+            is_screened=index in round_.screened_indexes,
+            replay=outcome.verdict,
+            no_weight_reason=outcome.result.no_weight_reason,
+            deferral_reason=reason,
+            deferred_reward=deferred,
+        )
+        if entry is not None:
+            target = AuditTarget(round_.number, shard, entry.sketch)
             if reward:
-                target = AuditTarget(round_.number, shard, entry.sketch)
-                settlement.awards.append(Award(target, reward, claim - reward))
+                settlement.awards.append(Award(target, reward, undiluted - reward))
+            elif reason and (deferred or reason is DeferralReason.DISPUTED):
+                settlement.deferrals.append(Deferral(target, deferred, reason.is_failed_test))
         settlement.updates.append(result)
         settlement.encoded_updates.append(msgspec.Raw(encoded := msgspec.json.encode(result)))
         # The body's page faults then happen now. Its other fields are smaller than `updates`.
         settlement.body_buffer += 2 * encoded
-    settlement.audited_key_mask = encode_key_mask(submissions.indexes, audited_keys)
 
 
 def _settle_round(
@@ -159,8 +185,8 @@ def _settle_round(
     assert round_.challenge is not None
     opening, awards = round_.opening, workers.awards
     pay_units = [validator.pay_units for validator in results.validators]
-    rewards = compute_rewards(opening, round_.challenge.rules, (), pay_units)
-    pool.progress.spent_amount += sum(award.amount for award in awards) + sum(rewards.validators)
+    rewards = compute_validator_rewards(opening, round_.challenge.rules, pay_units)
+    pool.progress.spent_amount += sum(award.amount for award in awards) + sum(rewards)
     transfers, refund_inputs = _settle_awards(pool, round_, results, workers, sample_seed)
     return RoundBody(
         opening=opening,
@@ -171,14 +197,14 @@ def _settle_round(
         updates=workers.updates,
         validators=[
             _settle_validator(pool, result, reward, opening.parameters.slash_percent)
-            for result, reward in zip(results.validators, rewards.validators, strict=True)
+            for result, reward in zip(results.validators, rewards, strict=True)
         ],
         juries=results.disputes,
         audits=results.audits,
         transfers=transfers,
         refund_inputs=refund_inputs,
         evidence=results.evidence,
-        audited_key_mask=workers.audited_key_mask,
+        vetted_keys=tuple(pool.established.named_keys),
     )
 
 
@@ -204,6 +230,14 @@ def _settle_awards(
             Transfer(award.target.shard.worker, award.amount, 0, reason, number) for award in awards
         ]
         awards = []
+    deferrals = [
+        replace(item, dispute=results.sample_disputes.get(item.target.shard.worker))
+        for item in workers.deferrals
+    ]
+    reserved_amount = pool.progress.reserved_amount
+    room = pool.progress.limit_to_budget(
+        opening.parameters, reserved_amount + vesting.deferred_amount
+    )
     transfers += vesting.settle_round(
         number,
         sample_seed,
@@ -211,6 +245,8 @@ def _settle_awards(
         results.audits,
         results.unfinished_audits,
         separate_keys=select_separate_keys(opening, workers.updates, len(vesting.accounts)),
+        deferrals=deferrals,
+        max_released_amount=max(0, room - reserved_amount),
     )
     if round_.abandon_reason is None:
         transfers += vesting.waive_audits(opening.parameters.last_waived_round)
@@ -226,7 +262,7 @@ def _settle_awards(
 
 
 def _build_header(
-    round_: Round, body: RoundBody, body_digest: Digest, evaluation_loss: int | None
+    round_: Round, body: RoundBody, body_digest: Digest, results: CommitteeResults
 ) -> RoundHeader:
     assert round_.final_model is not None
     step_losses = round_.committees.step_losses if round_.abandon_reason is None else ()
@@ -240,10 +276,13 @@ def _build_header(
         velocity=round_.final_model.velocity,
         step=choose_step(step_losses),
         step_losses=step_losses,
-        evaluation_loss=evaluation_loss,
+        evaluation_loss=results.evaluation_loss,
         commit_count=len(body.updates),
         reveal_count=len(round_.submissions.reveals),
         accepted_count=sum(update.weight > 0 for update in body.updates),
+        paid_count=sum(update.reward > 0 for update in body.updates),
+        deferred_count=sum(update.deferral_reason is not None for update in body.updates),
+        fallback_reason=results.fallback_reason,
         jury_count=len(body.juries),
         worker_reward=sum(update.reward for update in body.updates),
         validator_reward=sum(result.reward for result in body.validators),
@@ -256,6 +295,8 @@ def _build_header(
         extensions=round_.windows.extensions,
         abandon_reason=round_.abandon_reason,
         refunded_amount=sum(transfer.refunded for transfer in body.transfers),
+        deferred_amount=sum(update.deferred_reward for update in body.updates),
+        released_amount=sum(transfer.released for transfer in body.transfers),
     )
 
 
@@ -266,9 +307,22 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     pool.reference = compute_next_reference(body)
     pool.schedule = advance_schedule(body.opening, header)
     pool.progress.add_round(body.opening.parameters, header)
-    accepted_counts = count_accepted_sequences(body)
-    pool.established.add_round(body, header, accepted_counts)
+    pool.established.add_round(body, header, round_.submissions.admission.standings.keys())
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
-    departed_count = pool.vesting.count_departed_accounts(accepted_counts.keys())
+    departed_count = pool.vesting.count_departed_accounts(count_accepted_sequences(body).keys())
     backlog_warning = describe_backlog(body.opening, departed_count)
     pool.audit_warning = pool.vesting.describe_stalled_audits() or backlog_warning
+
+
+def _advance_fallback(
+    pool: PoolState, header: RoundHeader, body: RoundBody, disputed_keys: Set[PublicKey]
+) -> None:
+    """Start a lasting fallback if a key with a disputed sample has not cleared itself."""
+    if header.abandon_reason is not None:
+        return
+    accusers = (key for audit in body.audits for key in audit.false_accusers)
+    pool.fallback.finish_round(has_reveals=header.reveal_count > 0, false_accusers=accusers)
+    has_failed = pool.vesting.expire_claims(body.opening, pool.established.list_proven_keys())
+    failed_keys = (audit.target.shard.worker for audit in body.audits if not audit.is_passed)
+    if has_failed or not disputed_keys.isdisjoint(failed_keys):
+        pool.fallback.start_fallback(body.opening.parameters, FallbackReason.FAILED_AUDIT)

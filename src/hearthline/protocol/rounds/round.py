@@ -8,14 +8,15 @@ from msgspec.structs import replace
 from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.batch_usage import sort_round_batches
 from hearthline.protocol.committees.attempt import RevealStage
-from hearthline.protocol.committees.committees import Committees, RevealedUpdate
+from hearthline.protocol.committees.committees import ClosedCommits, Committees, RevealedUpdate
 from hearthline.protocol.committees.entries import MeanEntry
 from hearthline.protocol.committees.records import TreeView
-from hearthline.protocol.crypto import Digest, Seed, derive_round_seed, hash_tagged
+from hearthline.protocol.crypto import Digest, Seed, Signed, derive_round_seed, hash_tagged
 from hearthline.protocol.entries import ModelEntry, RevealEntry
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import BlobRef, ModelSpec
-from hearthline.protocol.messages import Receipt
+from hearthline.protocol.ledger.audit_queue import list_audit_queue
+from hearthline.protocol.messages import Receipt, Reservation, Slot
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
@@ -29,10 +30,16 @@ from hearthline.protocol.records import (
     build_model_inputs,
     derive_challenge_seed,
 )
-from hearthline.protocol.rounds.admission import Admission
+from hearthline.protocol.rounds.admission import Admission, compute_cutoff_ms
+from hearthline.protocol.rounds.screening import select_screened_indexes
 from hearthline.protocol.rounds.submissions import Submissions
 from hearthline.protocol.rounds.windows import Windows, compute_deadlines
-from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
+from hearthline.protocol.scoring.decisions import FallbackReason
+from hearthline.protocol.scoring.rules import (
+    compute_newcomer_capacity,
+    compute_rules,
+    compute_vetted_quota,
+)
 from hearthline.protocol.training.schedule import choose_step, compute_procedure
 
 OVERDUE_TIMEOUT_FACTOR = 10  # task timeouts without progress after which a round is overdue
@@ -54,8 +61,11 @@ def build_opening(spec: ModelSpec, pool: PoolState, round_seed: Seed) -> RoundOp
     """Return the opening of `pool`'s next round."""
     parameters, validators = pool.parameters, pool.get_active_validators()
     procedure = compute_procedure(parameters, pool.schedule)
-    capacity = compute_capacity(spec, parameters, len(validators))
-    capacity = 0 if pool.get_stop_reason() else capacity
+    capacity = 0 if pool.get_stop_reason() else parameters.max_workers
+    newcomer_capacity = compute_newcomer_capacity(spec, parameters, len(validators))
+    fallback_reason = pool.fallback.reason
+    if fallback_reason is None and pool.vesting.list_refuted_targets():
+        fallback_reason = FallbackReason.UNSETTLED_REFUTATION
     return RoundOpening(
         job_number=pool.job_number,
         round_number=pool.next_round_number,
@@ -66,6 +76,10 @@ def build_opening(spec: ModelSpec, pool: PoolState, round_seed: Seed) -> RoundOp
         seed_digest=hash_tagged("round-seed", round_seed),
         deadlines=compute_deadlines(parameters, pool.time_ms),
         capacity=capacity,
+        newcomer_capacity=min(capacity, newcomer_capacity),
+        fallback_reason=fallback_reason,
+        fallback_round_count=pool.fallback.round_count,
+        excluded_auditors=pool.fallback.list_excluded_indexes(validators),
         ticket_bits=max(parameters.min_ticket_bits, pool.ticket_bits),
         reward_budget=pool.progress.compute_reward_budget(parameters),
         validators=validators,
@@ -85,13 +99,11 @@ class Round:
         self.seed = derive_round_seed(secret, "round", pool.job_number, self.number)
         self.opening = opening = build_opening(spec, pool, self.seed)
         self.windows = Windows(opening, pool.storage_health)
-        self._established_workers = pool.established.select_slot_holders(
-            opening.parameters, opening.capacity
-        )
-        admission = Admission(opening, self._established_workers, pool)
+        admission = Admission(opening, pool)
         self.submissions = Submissions(pool_id, spec, opening, self.seed, admission)
         self.committees = Committees(spec, opening, self.seed)
         self.challenge: RoundChallenge | None = None
+        self.screened_indexes: set[int] = set()
         self.disclosed_batches = DisclosedBatches()
         self.final_model: FinalModel | None = None
         self.abandon_reason: str | None = None
@@ -165,7 +177,17 @@ class Round:
         self.windows.process_interval(now_ms - elapsed_ms, now_ms, uptime_ms)
         if not admission.is_draw_closed and now_ms > self.windows.deadlines.draw_deadline_ms:
             admission.close_draw()
+        cutoff_ms = compute_cutoff_ms(self.opening.parameters)
+        if admission.is_draw_closed and self.committees.clock_ms > cutoff_ms:
+            self._end_cutoff()
         self._advance_commit_window()
+
+    def process_reservation(self, message: Signed[Reservation]) -> Slot:
+        """Record a reservation that `Submissions.check_reservation` passed."""
+        slot = self.submissions.add_reservation(message)
+        if self.submissions.admission.is_cutoff_over:
+            self.committees.replays.add_late_key(message.key)
+        return slot
 
     def process_reveal(self, entry: RevealEntry) -> Receipt | Refusal:
         """Log a reveal that `Submissions.check_reveal` passed, if it arrived in time."""
@@ -186,7 +208,16 @@ class Round:
             self.submissions.shards[index],
         )
         self.committees.add_reveal(
-            RevealedUpdate(index, shard, blob, entry.checksum, entry.sketch, entry.preview)
+            RevealedUpdate(
+                index,
+                shard,
+                blob,
+                entry.checksum,
+                entry.sketch,
+                entry.preview,
+                is_screened=index in self.screened_indexes,
+                standing=self.submissions.admission.standings[shard.worker],
+            )
         )
         self._reveal_seconds[max(0, arrival_ms - deadlines.commit_deadline_ms) // 1000] += 1
         return receipt
@@ -277,8 +308,9 @@ class Round:
             self.committees.close_wave()
 
     def _open_audits(self, seed: Seed) -> None:
-        vesting, vested_keys = self._pool.vesting, self._pool.established.list_vested_keys()
-        queue = vesting.list_audit_queue(self.number, vested_keys)
+        vesting, proven_keys = self._pool.vesting, self._pool.established.list_proven_keys()
+        vesting.drop_disputes(set(self._pool.fallback.excluded_auditors))
+        queue = list_audit_queue(vesting, self.opening, proven_keys)
         opened_count = self.committees.open_audits(
             vesting.build_requests(queue, self.opening.parameters, seed),
         )
@@ -310,24 +342,41 @@ class Round:
         progress_ms = min(self._progress_ms, windows_ms + MAX_OVERDUE_DELAY_COUNT * timeout_ms)
         return max(windows_ms, progress_ms) + timeout_ms
 
+    def _end_cutoff(self) -> None:
+        if not (admission := self.submissions.admission).is_cutoff_over:
+            admission.end_cutoff()
+            self.committees.replays.announce_replays(admission.standings)
+
     def _close_commits(self) -> None:
-        shards = self.submissions.shards
-        self.submissions.are_commits_closed = True
-        self.windows.expect_reveals(self.submissions.indexes, self._pool.time_ms)
+        opening, submissions, shards = self.opening, self.submissions, self.submissions.shards
+        self._end_cutoff()
+        submissions.are_commits_closed = True
+        self.windows.expect_reveals(submissions.indexes, self._pool.time_ms)
         self.timeline_ms["commit_deadline"] = self.windows.deadlines.commit_deadline_ms
-        rules = compute_rules(self._spec, self.opening, len(shards))
+        keys, admission = list(submissions.indexes), submissions.admission
+        standings = [admission.standings[key] for key in keys]
+        quota = compute_vetted_quota(self._spec, opening.parameters, len(opening.validators))
+        self.screened_indexes = screened = select_screened_indexes(
+            self.seed, keys, standings, self._pool.established.list_flagged_keys(), quota
+        )
+        rules = compute_rules(self._spec, opening, len(screened))
         self.challenge = RoundChallenge(derive_challenge_seed(self.seed), rules)
         if shards:
-            self.disclosed_batches = DisclosedBatches(
-                self._take_batches(rules.gradient_batch_count)
+            batches = self._take_batches(rules.gradient_batch_count)
+            self.disclosed_batches = DisclosedBatches(batches)
+            commits = ClosedCommits(
+                shards, submissions.declarations, standings, screened, admission.established_keys
             )
-            self.committees.close_commits(
-                shards,
-                self.submissions.declarations,
-                self.challenge,
-                self.disclosed_batches.score,
-                self._established_workers,
-            )
+            self.committees.close_commits(commits, self.challenge, batches, self._get_fallback())
+
+    def _get_fallback(self) -> FallbackReason | None:
+        """Return the opening's fallback, unless audits have cleared every refuted sample since."""
+        reason = self.opening.fallback_reason
+        if reason is FallbackReason.UNSETTLED_REFUTATION:
+            passed = self.committees.list_passed_targets()
+            if all(target in passed for target in self._pool.vesting.list_refuted_targets()):
+                return None
+        return reason
 
     def _take_batches(self, score_count: int) -> tuple[BatchId, ...]:
         """Return the score batches, and take the step batch too."""

@@ -47,15 +47,15 @@ class Submissions:
         self._get_update_size = functools.cache(lambda count: build_update_header(spec, count)[1])
 
     def check_reservation(self, message: Signed[Reservation]) -> Slot | Refusal | None:
-        """Return the key's existing slot, a refusal, or None for a new valid ticket."""
+        """Return the key's existing slot, a refusal, or None for a new valid reservation."""
         worker, nonce, admission = message.key, message.body.ticket_nonce, self.admission
         if admission.has_slot(worker) or admission.has_better_ticket(worker, nonce):
             return self._build_slot(worker)
-        return self._check_commit_window() or admission.check_ticket(worker, nonce)
+        return self._check_commit_window() or admission.check_reservation(worker, nonce)
 
     def add_reservation(self, message: Signed[Reservation]) -> Slot:
         """Record a reservation that `check_reservation` passed."""
-        self.admission.add_ticket(message.key, message.body.ticket_nonce)
+        self.admission.add_reservation(message.key, message.body.ticket_nonce)
         return self._build_slot(message.key)
 
     def check_commit(

@@ -1,57 +1,52 @@
-"""Turns an agreed measurement into a credit and a weight, or into a zero with its reason."""
+"""Turns an agreed measurement into a credit, a decision about its pay, and a weight.
+
+The statistical tests decide only whether pay is pending or deferred, and replays decide weight.
+Open training has no replays, so there a failed test takes both.
+"""
 
 from math import isqrt
 from typing import NamedTuple
 
-from msgspec.structs import replace
-
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
+from hearthline.protocol.scoring.decisions import (
+    DeferralReason,
+    NoWeightReason,
+    ReplayVerdict,
+    Standing,
+)
 from hearthline.protocol.scoring.measurements import (
     NORM_LIMIT_PERCENT,
-    Baseline,
     Measurement,
-    Reference,
     ScoringRules,
     ZeroReason,
 )
 
-MIN_WEIGHT = 1  # of an update beyond the baseline; a typical one has a third of MAX_WEIGHT
 _NOISE_RATIO = 16  # of a typical gain to the least gain on the rows of the shard
+_MIN_CREDIT_DIVISOR = 16  # of a typical credit to that of an honest update without gain
 
-_EXPLANATIONS = {
-    ZeroReason.NOT_REVEALED: "No reveal that matches the commitment arrived before the deadline.",
-    ZeroReason.ROUND_ABANDONED: "The operator abandoned the round, which paid nobody.",
-    ZeroReason.INVALID: (
-        "The reveal is not a canonical update file for this pool's model and the committed "
-        "sequence_count, that count is outside the round's limits, or the norm exceeds "
-        "max_update_norm."
-    ),
-    ZeroReason.NOT_FROM_SHARD: (
-        "The update does not result from training on this key's shard: it helps the shard's rows "
-        "no more than other text, a declared row gain is false, or a replay gave another result."
-    ),
-    ZeroReason.HARMFUL: (
-        "The update changes the model's predictions on held-out text far more than the reference "
-        "workers' updates do, or makes them non-finite."
-    ),
-    ZeroReason.NO_GAIN: (
-        "The update raises the loss on the round's held-out batches, or lowers it no more than "
-        "noise does. This happens to a few honest updates near a plateau."
-    ),
+_OPEN_ZERO_REASONS = {
+    DeferralReason.FALSE_ROW: ZeroReason.NOT_FROM_SHARD,
+    DeferralReason.NOT_FROM_SHARD: ZeroReason.NOT_FROM_SHARD,
+    DeferralReason.HARMFUL: ZeroReason.HARMFUL,
+    DeferralReason.NO_GAIN: ZeroReason.NO_GAIN,
 }
+_STANDING_REASONS = {
+    Standing.UNVETTED: NoWeightReason.UNVETTED,
+    Standing.LATE: NoWeightReason.LATE,
+    Standing.UNDELIVERED: NoWeightReason.UNDELIVERED,
+}
+_REPRODUCED = (ReplayVerdict.PASSED, ReplayVerdict.CONFIRMED)
+_CONTRADICTED = (ReplayVerdict.DISPUTED, ReplayVerdict.REFUTED)
 
 
 class Credit(NamedTuple):
-    """The result for one update. `credit` is 0 exactly if there is a reason."""
+    """The result for one update. `credit` is 0 exactly if there is a `zero_reason`."""
 
     zero_reason: ZeroReason | None
     credit: int = 0
     weight: int = 0
-
-
-def explain_zero(reason: ZeroReason) -> str:
-    """Return the explanation of `reason` that a worker reads."""
-    return _EXPLANATIONS[reason]
+    deferral_reason: DeferralReason | None = None
+    no_weight_reason: NoWeightReason | None = None
 
 
 def smooth_gain(gain: int, margin: int) -> int:
@@ -97,42 +92,35 @@ def compute_min_excess(
     return limit * typical_count // max(typical_count, sequence_count)  # longer training forgets
 
 
-def compute_gain_to_spread(values: Measurement | Reference) -> int:
-    """Return the mean gain on a shard's own rows, in thousandths of its standard deviation.
-
-    Training helps all those rows. Poison helps some and harms others, also where the slice is
-    unaffected.
-    """
-    return max(0, 1000 * (values.gain + values.excess) // max(1, values.spread))
-
-
-def _is_within_baseline(
-    rules: ScoringRules, baseline: Baseline, measurement: Measurement, sequence_count: int
-) -> bool:
-    if baseline.min_weighted_excess is not None:
-        rules = replace(rules, min_excess=baseline.min_weighted_excess)
-        if measurement.excess < (compute_min_excess(rules, measurement, sequence_count) or 0):
-            return False
-    limit, ratio = baseline.max_weighted_divergence, compute_gain_to_spread(measurement)
-    ratio += (ratio + 2000) // isqrt(sequence_count)  # about two standard errors
-    if ratio < baseline.gain_to_spread:
-        limit = limit * ratio // baseline.gain_to_spread
-    return measurement.divergence <= limit and measurement.divergence < rules.divergence_ceiling
+def find_failed_test(
+    rules: ScoringRules, measurement: Measurement, sequence_count: int, has_false_row: bool
+) -> DeferralReason | None:
+    """Return the first test that the update fails. Only a screened one can fail the first two."""
+    if has_false_row:
+        return DeferralReason.FALSE_ROW
+    if measurement.divergence > rules.max_divergence:
+        return DeferralReason.HARMFUL
+    min_excess = compute_min_excess(rules, measurement, max(1, sequence_count))
+    if min_excess is not None and measurement.excess < min_excess:
+        return DeferralReason.NOT_FROM_SHARD
+    # Without the shard test, only this tells noise, whose gain is positive half of the time.
+    row_gain = measurement.gain + measurement.excess
+    helps_own_rows = min_excess is not None or row_gain * _NOISE_RATIO >= rules.reference_credit
+    has_gain = helps_own_rows and smooth_gain(measurement.gain, rules.gain_margin)
+    return None if has_gain else DeferralReason.NO_GAIN
 
 
-def compute_max_paid_divergence(rules: ScoringRules, baseline: Baseline | None) -> int:
-    """Return the divergence beyond which an unreplayed update is harmful."""
-    if baseline is None:
-        return rules.max_divergence
-    return max(rules.max_divergence, baseline.max_divergence, baseline.max_paid_divergence)
-
-
-def _has_paid_row_gain(baseline: Baseline | None, measurement: Measurement) -> bool:
-    if baseline is None or baseline.min_paid_row_gain is None:
-        return False
-    norm = max(measurement.norm, baseline.typical_norm * 3 // 4)
-    limit = baseline.min_paid_row_gain * norm // baseline.typical_norm
-    return measurement.gain + measurement.excess > limit
+def find_no_weight_reason(
+    standing: Standing, verdict: ReplayVerdict | None, *, is_certified: bool
+) -> NoWeightReason | None:
+    """Return why an update is not merged. `verdict` is None unless its round replays it."""
+    if verdict in _REPRODUCED or standing is Standing.REFERENCE:
+        return None
+    if standing is not Standing.ELIGIBLE:
+        return _STANDING_REASONS[standing]
+    if verdict is not None:
+        return NoWeightReason.UNCONFIRMED
+    return None if is_certified else NoWeightReason.FALLBACK
 
 
 def compute_credit(
@@ -141,45 +129,33 @@ def compute_credit(
     sequence_count: int,
     *,
     has_false_row: bool,
-    has_failed_audit: bool,
-    is_audited: bool,
-    baseline: Baseline | None = None,
+    standing: Standing,
+    verdict: ReplayVerdict | None,
+    is_certified: bool,
 ) -> Credit:
-    """Score one update. A passed replay (`is_audited`) overrides the statistical tests.
-
-    A few honest updates are beyond the weighted limits of `baseline`, so these cost no credit.
-    Only a replay identifies the honest ones among the updates that need the paid limits of
-    `baseline` or gain no more than noise. These get no weight.
-    """
-    if baseline and baseline.min_excess is not None:
-        rules = replace(rules, min_excess=baseline.min_excess)
+    """Score one update. A replay that reproduces it overrides the statistical tests."""
     if not 0 <= measurement.norm <= rules.max_update_norm:
         return Credit(ZeroReason.INVALID)
-    min_excess = compute_min_excess(rules, measurement, max(1, sequence_count))
-    is_separated = min_excess is None or measurement.excess >= min_excess
-    if has_false_row or has_failed_audit:
-        return Credit(ZeroReason.NOT_FROM_SHARD)
-    if measurement.divergence > compute_max_paid_divergence(rules, baseline) and not is_audited:
-        return Credit(ZeroReason.HARMFUL)
-    row_gain = measurement.gain + measurement.excess
-    best_gain = max(0, measurement.gain, row_gain)
-    noise_gain, total = baseline.noise_gain if baseline else 0, rules.reference_sequence_count
-    # An honest partial shard can gain less than noise, so its pay needs only its share of that.
-    exceeds_noise = best_gain * total >= noise_gain * min(sequence_count, total)
-    has_paid_row_gain = exceeds_noise and _has_paid_row_gain(baseline, measurement)
-    if not (is_audited or is_separated or has_paid_row_gain):
+    if verdict is ReplayVerdict.FAILED:
         return Credit(ZeroReason.NOT_FROM_SHARD)
     gain = smooth_gain(measurement.gain, rules.gain_margin)
-    # Without the shard test, only this tells noise, whose gain is positive half of the time.
-    helps_own_rows = exceeds_noise and row_gain * _NOISE_RATIO >= rules.reference_credit
-    if not gain or not (helps_own_rows or is_audited or min_excess is not None):
-        return Credit(ZeroReason.NO_GAIN)
-    credit = _limit_gain(rules, gain, sequence_count)
-    max_divergence = max(rules.max_divergence, baseline.max_divergence if baseline else 0)
-    is_mergeable = is_separated and measurement.divergence <= max_divergence
-    if not is_audited and (best_gain < noise_gain or not is_mergeable):
-        return Credit(None, credit)
-    count = max(1, sequence_count)
-    if baseline and not (is_audited or _is_within_baseline(rules, baseline, measurement, count)):
-        return Credit(None, credit, MIN_WEIGHT)
-    return Credit(None, credit, -(-credit * MAX_WEIGHT // rules.max_credit))
+    deferral_reason = find_failed_test(rules, measurement, sequence_count, has_false_row)
+    if rules.is_training_open:
+        if deferral_reason is not None:
+            return Credit(_OPEN_ZERO_REASONS[deferral_reason])
+        credit = _limit_gain(rules, gain, sequence_count)
+        return Credit(None, credit, -(-credit * MAX_WEIGHT // rules.max_credit))
+    if verdict in _REPRODUCED:
+        deferral_reason = None
+    elif verdict in _CONTRADICTED:
+        deferral_reason = DeferralReason.DISPUTED
+    elif deferral_reason is None and rules.min_excess is None and not standing.is_vetted:
+        deferral_reason = DeferralReason.UNTESTED
+    min_gain = rules.reference_credit // _MIN_CREDIT_DIVISOR
+    credit = _limit_gain(rules, max(gain, min_gain), sequence_count)
+    reason = find_no_weight_reason(standing, verdict, is_certified=is_certified)
+    if reason or not gain:
+        return Credit(None, credit, 0, deferral_reason, reason or NoWeightReason.NO_GAIN)
+    weighted = _limit_gain(rules, min(gain, rules.max_weighted_credit), sequence_count)
+    weight = -(-weighted * MAX_WEIGHT // rules.max_weighted_credit)
+    return Credit(None, credit, weight, deferral_reason)

@@ -74,7 +74,7 @@ def summarize_row_gains(row_gains: NDArray[np.int32]) -> tuple[int, int]:
 
 
 def estimate_min_excess(opening: RoundOpening, rules: ScoringRules) -> int:
-    """Return the least excess that any update needs, or may need under the round's baseline."""
+    """Return the least excess that any update needs, or would need under a shard test."""
     return max(0, rules.min_excess or opening.reference.excess // 2) * 3 // 4
 
 

@@ -29,7 +29,7 @@ class Measurement(NamedTuple):
 
     norm: int  # Euclidean norm in int16 units, rounded down; MALFORMED_NORM for a bad file
     gain: int = 0  # first-order held-out loss drop, along the pooled gradient
-    divergence: int = 0  # mean KL divergence on the slice, at the full step
+    divergence: int = 0  # mean KL divergence on the slice, at the full step; 0 unless screened
     excess: int = 0  # by how much the gain declared for the shard's rows exceeds `gain`
     spread: int = 0  # standard deviation of the declared gains, from their absolute deviations
 
@@ -39,24 +39,6 @@ class RowCheck(NamedTuple):
 
     error: int = 0  # the largest difference from a declared gain, scaled to `max_row_error`
     witness: int = 0  # a keyed sum of the rows' token gains, which no update file contains
-
-
-class Baseline(NamedTuple):
-    """Limits from the reference updates of the same round.
-
-    The limits of the excess are set only while the round's rules have no shard test.
-    """
-
-    max_weighted_divergence: int
-    min_excess: int | None = None  # replaces that of the rules
-    min_weighted_excess: int | None = None
-    gain_to_spread: int = 0  # in thousandths; a lower ratio lowers `max_weighted_divergence`
-    max_divergence: int = 0  # replaces that of the rules if it is larger
-    # An update that fails a limit above keeps its credit, but not its weight, within these.
-    max_paid_divergence: int = 0
-    min_paid_row_gain: int | None = None  # `gain` + `excess` of an update with `typical_norm`
-    typical_norm: int = 1
-    noise_gain: int = 0  # the most that noise gains, on held-out text and on its shard's rows
 
 
 class ZeroReason(StrEnum):
@@ -80,7 +62,7 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
     evaluation_budget: Annotated[
         int,
         describe_setting(
-            "Evaluations per validator for gradients and updates; sets capacity.", 8, 10**6
+            "Evaluations per validator for gradients and screening; limits newcomers.", 8, 10**6
         ),
     ] = 32
     gradient_batch_count: Annotated[
@@ -93,7 +75,7 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
         int, describe_setting("Cap on credit, relative to the reference's gain.", 100, 10_000)
     ] = 300
     max_divergence_percent: Annotated[
-        int, describe_setting("Largest paid divergence, relative to the reference.", 100, 10_000)
+        int, describe_setting("Divergence that defers pay, relative to the reference.", 100, 10_000)
     ] = 400
 
 
@@ -117,11 +99,12 @@ class Reference(msgspec.Struct, frozen=True, kw_only=True):
 class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     """How the updates of one round are measured, scored and paid."""
 
+    is_training_open: bool  # nothing is replayed, so a failed test takes pay and weight
     gradient_batch_count: int
     gradient_exponent: int
     slice_sequence_count: int
     slice_length: int
-    row_check_percent: int  # rows that a member checks per update, on average, in hundredths
+    row_check_percent: int  # mean rows per member and screened update, in hundredths
 
     min_sequence_count: int
     shard_sequence_count: int
@@ -134,6 +117,7 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     reference_credit: int  # of a typical update
     reference_sequence_count: int  # of a typical update
     max_credit: int
+    max_weighted_credit: int  # a larger credit is paid, but adds no weight
     full_reward_credit: int  # earns the workers' whole part of round_reward
     full_reward_pay_units: int  # earn the validators' whole part
 
@@ -141,11 +125,9 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     row_tolerance: RowCheck
     gradient_tolerance: float  # distance between two members' gradients, relative to their norm
 
-    tokens_per_update: int  # for a measurement
+    tokens_per_update: int  # for the divergence of a screened update
     row_tokens_per_update: int  # for a row check, on average
     shared_token_count: int  # spent once per validator
-    # Set if `row_check_percent` is below 100: each member checks a row of this many first reveals.
-    whole_row_reveal_count: int = 0
 
     @property
     def divergence_ceiling(self) -> int:

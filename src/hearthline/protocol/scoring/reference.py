@@ -6,7 +6,8 @@ from statistics import median_high, median_low
 from msgspec.structs import replace
 
 from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.records import RoundBody
+from hearthline.protocol.records import RoundBody, RoundOpening
+from hearthline.protocol.scoring.decisions import ReplayVerdict
 from hearthline.protocol.scoring.measurements import NORM_LIMIT_PERCENT, Measurement, Reference
 from hearthline.protocol.training.procedure import TrainingProcedure
 
@@ -33,11 +34,17 @@ def relax_reference(reference: Reference, procedure: TrainingProcedure) -> Refer
     return replace(reference, excess=excess, divergence=divergence)
 
 
+def has_unmeasured_data(opening: RoundOpening) -> bool:
+    """Return whether data was added since the reference's updates were trained."""
+    return len(opening.data) - 1 > opening.reference.added_segment_count
+
+
 def _select_samples(body: RoundBody, keys: set[PublicKey]) -> list[Sample]:
     return [
         (update.measurement, update.commit.body.sequence_count)
         for update in body.updates
         if update.commit.key in keys
+        and update.is_screened
         and update.measurement is not None
         and 0 < update.measurement.norm <= body.challenge.rules.max_update_norm
         and not update.has_false_row
@@ -69,11 +76,13 @@ def compute_next_reference(body: RoundBody) -> Reference:
     reference = body.opening.reference
     if not any(update.measurement for update in body.updates):
         return reference
-    audits = [item for item in body.audits if item.target.round_number == body.opening.round_number]
-    failed = {audit.target.shard.worker for audit in audits if not audit.is_passed}
-    shards = [audit.target.shard for audit in audits if audit.is_passed]
-    typical_count = body.challenge.rules.reference_sequence_count
-    replayed = {shard.worker for shard in shards if shard.sequence_count >= typical_count}
+    failed = {item.commit.key for item in body.updates if item.replay is ReplayVerdict.FAILED}
+    replayed = {
+        item.commit.key
+        for item in body.updates
+        if item.replay in (ReplayVerdict.PASSED, ReplayVerdict.CONFIRMED)
+        and item.commit.body.sequence_count >= body.challenge.rules.reference_sequence_count
+    }
     samples = _select_samples(body, set(body.opening.parameters.reference_workers) - failed)
     samples = samples or _select_samples(body, replayed)
     if not samples:

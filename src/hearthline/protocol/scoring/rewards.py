@@ -1,25 +1,33 @@
 """A round's payout, which follows the accepted work. All arithmetic is in integers."""
 
-from collections.abc import Container, Mapping, Sequence
+from collections.abc import Sequence
 from statistics import median_high, median_low
 from typing import NamedTuple
 
-from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.scoring.decisions import DeferralReason, Standing
 from hearthline.protocol.scoring.measurements import ScoringRules
-from hearthline.protocol.shards import Shard
 
 PARTIAL_SHARD_PERCENT = 90  # of a full shard's pay per sequence, so that splitting work is a loss
-MIN_MEDIAN_KEY_COUNT = 3  # with fewer audited keys, one of them could set the median
+MIN_MEDIAN_KEY_COUNT = 3  # with fewer vetted keys, one of them could set the median
 
 
-class Rewards(NamedTuple):
-    """A round's rewards."""
+class PayInput(NamedTuple):
+    """What an update's reward depends on."""
 
-    workers: list[int]
-    validators: list[int]
-    undiluted_workers: list[int]  # what `workers` would be without the limit of the round's budget
+    credit: int
+    sequence_count: int
+    standing: Standing = Standing.UNVETTED
+    deferral_reason: DeferralReason | None = None
+
+
+class WorkerRewards(NamedTuple):
+    """The rewards of a round's updates. Each is pending or deferred, or neither."""
+
+    pending: list[int]
+    undiluted: list[int]  # what `pending` would be without the limit of the round's budget
+    deferred: list[int]
 
 
 def compute_reward_pools(parameters: Parameters, reward_budget: int) -> tuple[int, int]:
@@ -28,52 +36,40 @@ def compute_reward_pools(parameters: Parameters, reward_budget: int) -> tuple[in
     return reward_budget - validator_pool, validator_pool
 
 
-def compute_paid_credits(
-    opening: RoundOpening,
-    shards: Sequence[Shard],
-    credits: Sequence[int],
-    audited_keys: Container[PublicKey],
-) -> Sequence[int]:
-    """Return `credits`, with those of partial shards set by the median credit of the full ones.
+def compute_paid_credits(opening: RoundOpening, updates: Sequence[PayInput]) -> list[int]:
+    """Return the credits, with those of partial shards set by the median credit of the full ones.
 
     A partial shard's own gain is not proportional to its work, and only a replay proves that work.
-    `audited_keys` have passed the audit of a full shard.
     """
-    if opening.procedure.mode == "open":
+    size, credits = opening.procedure.shard_sequence_count, [item.credit for item in updates]
+    if opening.procedure.mode == "open" or all(item.sequence_count >= size for item in updates):
         return credits
-    size = opening.procedure.shard_sequence_count
-    counts = [shard.sequence_count for shard in shards]
-    if min(counts, default=size) >= size:
+    full_updates = [
+        item
+        for item in updates
+        if item.credit and item.sequence_count >= size and item.deferral_reason is None
+    ]
+    if not full_updates:
         return credits
-    full_credits = {
-        shard.worker: credit
-        for shard, count, credit in zip(shards, counts, credits, strict=True)
-        if credit and count >= size
-    }
-    if not full_credits:
-        return credits
-    median = _compute_median(full_credits, audited_keys, opening.parameters)
-    scaled_median = PARTIAL_SHARD_PERCENT * median
+    scaled_median = PARTIAL_SHARD_PERCENT * _compute_median(full_updates)
     return [
         max(1, min(scaled_median * count // (100 * size), credit * size // count))
         if credit and count < size
         else credit
-        for count, credit in zip(counts, credits, strict=True)
+        for credit, count, _, _ in updates
     ]
 
 
-def _compute_median(
-    credits: Mapping[PublicKey, int], audited_keys: Container[PublicKey], parameters: Parameters
-) -> int:
-    """Return the median over the reference workers, or else over `audited_keys`, or else over all.
+def _compute_median(updates: Sequence[PayInput]) -> int:
+    """Return the median credit of the reference workers, or else of vetted keys, or else of all.
 
-    An audited key costs only one shard.
+    A vetted key costs only one shard.
     """
-    audited = [credit for key, credit in credits.items() if key in audited_keys]
-    references = [credits[key] for key in parameters.reference_workers if key in credits]
-    if references:
+    if references := [item.credit for item in updates if item.standing is Standing.REFERENCE]:
         return (median_low(references) + median_high(references)) // 2
-    return median_low(audited if len(audited) >= MIN_MEDIAN_KEY_COUNT else credits.values())
+    vetted = [item for item in updates if item.standing.is_vetted]
+    trusted = vetted if len(vetted) >= MIN_MEDIAN_KEY_COUNT else updates
+    return median_low(item.credit for item in trusted)
 
 
 def _pay_shares(shares: Sequence[int], share_sum: int, reward: int) -> list[int]:
@@ -87,20 +83,41 @@ def _limit_rewards(rewards: Sequence[int], shares: Sequence[int], budget: int) -
     return list(map(min, rewards, _pay_shares(shares, sum(shares), budget)))
 
 
-def compute_rewards(
-    opening: RoundOpening, rules: ScoringRules, credits: Sequence[int], pay_units: Sequence[int]
-) -> Rewards:
-    """Return the reward for each of `credits`, and for each validator's `pay_units`.
+def compute_worker_rewards(
+    opening: RoundOpening, rules: ScoringRules, updates: Sequence[PayInput]
+) -> WorkerRewards:
+    """Return the rewards of `updates`. Deferred ones dilute only each other.
+
+    Later rounds pay for a released claim, so its rate is the one that the round would have had with
+    it. Anyone can add updates that fail a test, so those of unvetted keys lower no rate.
+    """
+    parameters, credits = opening.parameters, compute_paid_credits(opening, updates)
+    reward = compute_reward_pools(parameters, parameters.round_reward)[0]
+    budget = compute_reward_pools(parameters, opening.reward_budget)[0]
+    pending, deferred, total = [], [], 0
+    for credit, (_, _, standing, reason) in zip(credits, updates, strict=True):
+        pending.append(0 if reason else credit)
+        deferred.append(credit if reason else 0)
+        total += 0 if reason and reason.is_failed_test and not standing.is_vetted else credit
+    undiluted = _pay_shares(pending, rules.full_reward_credit, reward)
+    claims = [
+        min(amount, budget * credit // max(total, credit)) if amount else 0
+        for amount, credit in zip(
+            _pay_shares(deferred, rules.full_reward_credit, reward), deferred, strict=True
+        )
+    ]
+    return WorkerRewards(_limit_rewards(undiluted, pending, budget), undiluted, claims)
+
+
+def compute_validator_rewards(
+    opening: RoundOpening, rules: ScoringRules, pay_units: Sequence[int]
+) -> list[int]:
+    """Return the reward for each validator's `pay_units`.
 
     A pay unit is one token of counted work, whether that accepts, rejects or audits an update.
     """
     parameters = opening.parameters
-    worker_reward, validator_reward = compute_reward_pools(parameters, parameters.round_reward)
-    worker_budget, validator_budget = compute_reward_pools(parameters, opening.reward_budget)
-    workers = _pay_shares(credits, rules.full_reward_credit, worker_reward)
-    validators = _pay_shares(pay_units, rules.full_reward_pay_units, validator_reward)
-    return Rewards(
-        workers=_limit_rewards(workers, credits, worker_budget),
-        validators=_limit_rewards(validators, pay_units, validator_budget),
-        undiluted_workers=workers,
-    )
+    reward = compute_reward_pools(parameters, parameters.round_reward)[1]
+    budget = compute_reward_pools(parameters, opening.reward_budget)[1]
+    rewards = _pay_shares(pay_units, rules.full_reward_pay_units, reward)
+    return _limit_rewards(rewards, pay_units, budget)

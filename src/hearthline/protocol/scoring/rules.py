@@ -1,12 +1,14 @@
-"""Derives a pool's capacity, and one round's evidence, limits and tolerances.
+"""Derives how many updates a round screens, and its evidence, limits and tolerances.
 
-Whatever sets an honest update's credit is fixed at the opening. The number of commitments, which
-anyone can inflate, only divides the tokens of the slice and of the row checks, down to a floor.
-That floor is a whole row per member.
+Whatever sets an honest update's credit is fixed at the opening. The number of screened commitments,
+which anyone can inflate, only divides the tokens of the slice and of the row checks, down to a
+floor. That floor is a whole row per member. Other updates cost no model pass.
 """
 
 from math import isqrt
 from typing import NamedTuple
+
+from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.previews import compute_row_margin_percent, has_previews
 from hearthline.protocol.genesis import ModelSpec
@@ -23,9 +25,11 @@ from hearthline.protocol.scoring.measurements import (
     RowCheck,
     ScoringRules,
 )
-from hearthline.protocol.scoring.reference import relax_reference
+from hearthline.protocol.scoring.reference import has_unmeasured_data, relax_reference
 
 LOSS_TOLERANCE = 100_000  # of a loss vote, unless the model's rounding error needs more
+MAX_WEIGHT_PERCENT = 125  # of a typical credit; it multiplies the bound on false weight
+_VETTED_QUOTA_DIVISOR = 10  # vetted keys get this share of the screening
 _MIN_GRADIENT_TASK_COUNT = 2  # per validator; the capacity leaves room for these
 _MIN_SLICE_TOKEN_COUNT = 24
 _MAX_SLICE_TOKEN_COUNT = 512
@@ -42,7 +46,6 @@ class EvidencePlan(NamedTuple):
     row_check_percent: int
     tokens_per_update: int  # for the slice and the row check
     tokens_per_validator: int  # for gradients and updates, if every commitment is revealed
-    whole_row_reveal_count: int  # 0 unless `row_check_percent` is below 100
 
 
 class _UpdateCosts(NamedTuple):
@@ -76,16 +79,35 @@ def _compute_update_costs(spec: ModelSpec) -> _UpdateCosts:
     )
 
 
-def compute_capacity(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
-    """Return how many updates the validators can measure with the least evidence each."""
+def _count_affordable_updates(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
+    """Return how many updates the validators can screen with the least evidence each."""
     config = parameters.scoring
     if config.mode == "exact":
-        return parameters.max_workers
+        return _VETTED_QUOTA_DIVISOR * parameters.max_workers
     evaluation_count = config.evaluation_budget - _MIN_GRADIENT_TASK_COUNT * GRADIENT_PASS_COST
     floor = _compute_update_costs(spec).floor
     update_count = evaluation_count * spec.batch_token_count // floor
-    capacity = _count_committees(parameters, max(1, validator_count), update_count)
-    return max(1, min(parameters.max_workers, capacity))
+    return _count_committees(parameters, max(1, validator_count), update_count)
+
+
+def compute_screening_capacity(
+    spec: ModelSpec, parameters: Parameters, validator_count: int
+) -> int:
+    """Return the most updates that a round screens."""
+    count = _count_affordable_updates(spec, parameters, validator_count)
+    return max(1, min(parameters.max_workers, count))
+
+
+def compute_vetted_quota(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
+    """Return the most updates of vetted keys that a round screens."""
+    return _count_affordable_updates(spec, parameters, validator_count) // _VETTED_QUOTA_DIVISOR
+
+
+def compute_newcomer_capacity(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
+    """Return the slots for keys that are not vetted, all of whose updates are screened."""
+    count = _count_affordable_updates(spec, parameters, validator_count)
+    count -= compute_vetted_quota(spec, parameters, validator_count)
+    return max(1, min(parameters.max_workers, count))
 
 
 def compute_gradient_batch_count(
@@ -93,7 +115,7 @@ def compute_gradient_batch_count(
 ) -> int:
     """Return the batches per pooled gradient. They get what a full pool's updates leave."""
     config, validator_count = parameters.scoring, max(1, validator_count)
-    capacity = compute_capacity(spec, parameters, validator_count)
+    capacity = compute_screening_capacity(spec, parameters, validator_count)
     budget = config.evaluation_budget * spec.batch_token_count
     update_count = _count_tasks(parameters, validator_count, capacity)
     remaining = budget - update_count * _compute_update_costs(spec).target
@@ -107,7 +129,7 @@ def plan_evidence(
     spec: ModelSpec,
     parameters: Parameters,
     validator_count: int,
-    commit_count: int,
+    screened_count: int,
 ) -> EvidencePlan:
     """Divide each validator's budget among its gradient tasks and its share of the updates."""
     config, length = parameters.scoring, spec.sequence_length
@@ -116,7 +138,7 @@ def plan_evidence(
     batch_count = compute_gradient_batch_count(spec, parameters, validator_count)
     gradient_tokens = GRADIENT_PASS_COST * spec.batch_token_count
     gradient_tokens *= _count_tasks(parameters, validator_count, batch_count)
-    update_count = max(1, _count_tasks(parameters, validator_count, commit_count))
+    update_count = max(1, _count_tasks(parameters, validator_count, screened_count))
     budget = config.evaluation_budget * spec.batch_token_count
     share = max(budget * budget_percent // (100 * update_count), target)
     share = max(floor, min(share, (budget - gradient_tokens) // update_count))
@@ -132,16 +154,8 @@ def plan_evidence(
     row_percent = max(1, min(100 * _MAX_ROW_COUNT, 100 * (share - slice_tokens) // row_tokens))
     row_percent = add_uniform_checks(row_percent)
     update_tokens = slice_tokens + row_percent * row_tokens // 100
-    whole_row_count = 0
-    if row_percent < 100:
-        whole_row_tokens = min(target, row_tokens + min(length, _MAX_SLICE_TOKEN_COUNT))
-        whole_row_count = max(0, budget - gradient_tokens) // whole_row_tokens
     total = gradient_tokens + slice_tokens + update_count * update_tokens
-    total += whole_row_count * (100 - row_percent) * row_tokens // 100
-    reveal_count = _count_committees(parameters, validator_count, whole_row_count)
-    return EvidencePlan(
-        batch_count, slice_count, slice_length, row_percent, update_tokens, total, reveal_count
-    )
+    return EvidencePlan(batch_count, slice_count, slice_length, row_percent, update_tokens, total)
 
 
 def compute_excess_error(reference: Reference, row_count: int, held_out_count: int) -> int:
@@ -172,7 +186,7 @@ def list_scoring_warnings(spec: ModelSpec, opening: RoundOpening) -> list[str]:
     if compute_rules(spec, opening, 0).min_excess is None:
         warnings.append(
             "the statistical shard test is off, because honest updates are not known to pass it; "
-            "copies can get weight and pending rewards until an audit rejects them"
+            "under replayed training, the pay of keys that are not vetted is deferred"
         )
     return warnings
 
@@ -186,11 +200,13 @@ def compute_loss_tolerance(reference: Reference, token_count: int) -> int:
     return max(LOSS_TOLERANCE, _compute_rounding_tolerance(reference, token_count))
 
 
-def compute_rules(spec: ModelSpec, opening: RoundOpening, commit_count: int) -> ScoringRules:
-    """Return the rules of the round of `opening`, once it has `commit_count` commitments."""
+def compute_rules(spec: ModelSpec, opening: RoundOpening, screened_count: int) -> ScoringRules:
+    """Return the rules of the round of `opening`, which screens `screened_count` commitments."""
     shard_count, validator_count = opening.procedure.shard_sequence_count, len(opening.validators)
     reference = relax_reference(opening.reference, opening.procedure)
-    counts = (shard_count, validator_count, commit_count)
+    if opening.procedure.mode == "replayed" and has_unmeasured_data(opening):
+        reference = replace(reference, excess=0)  # which switches the shard test off
+    counts = (shard_count, validator_count, screened_count)
     return build_rules(spec, opening.parameters, reference, *counts)
 
 
@@ -200,11 +216,11 @@ def build_rules(
     reference: Reference,
     shard_sequence_count: int,
     validator_count: int,
-    commit_count: int,
+    screened_count: int,
 ) -> ScoringRules:
     """Return the rules for the given parts of an opening."""
     config = parameters.scoring
-    plan = plan_evidence(spec, parameters, validator_count, commit_count)
+    plan = plan_evidence(spec, parameters, validator_count, screened_count)
     slice_tokens = plan.slice_sequence_count * plan.slice_length
     typical_count = min(shard_sequence_count, reference.sequence_count or shard_sequence_count)
     held_out_count = plan.gradient_batch_count * spec.batch_sequence_count
@@ -213,7 +229,7 @@ def build_rules(
     gain_margin = 0 if min_excess is None else reference.spread // isqrt(held_out_count)
     typical_credit = smooth_gain(reference.gain, gain_margin)
     base_credit = max(1, typical_credit)
-    capacity = compute_capacity(spec, parameters, validator_count)
+    capacity = compute_screening_capacity(spec, parameters, validator_count)
     replay_tokens = GRADIENT_PASS_COST * shard_sequence_count * spec.sequence_length
     budget = config.evaluation_budget * spec.batch_token_count
     budget += parameters.replays_per_validator * replay_tokens
@@ -229,6 +245,7 @@ def build_rules(
         # Processors round a few int8 codes differently, and an update can put 32767 on each.
         row_tolerance += reference.spread * 7 // 1000
     return ScoringRules(
+        is_training_open=parameters.training.mode == "open",
         gradient_batch_count=plan.gradient_batch_count,
         gradient_exponent=reference.gradient_exponent,
         slice_sequence_count=plan.slice_sequence_count,
@@ -246,6 +263,7 @@ def build_rules(
         reference_credit=typical_credit,
         reference_sequence_count=typical_count,
         max_credit=base_credit * config.max_score_percent // 100,
+        max_weighted_credit=base_credit * MAX_WEIGHT_PERCENT // 100,
         full_reward_credit=(parameters.full_reward_worker_count or capacity) * typical_credit,
         full_reward_pay_units=validator_count * budget,
         tolerance=Measurement(norm=0, divergence=reference.divergence // 20 + rounding),
@@ -254,5 +272,4 @@ def build_rules(
         tokens_per_update=slice_tokens,
         row_tokens_per_update=plan.tokens_per_update - slice_tokens,
         shared_token_count=slice_tokens,
-        whole_row_reveal_count=plan.whole_row_reveal_count,
     )

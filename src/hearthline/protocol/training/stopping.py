@@ -20,16 +20,20 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
     plateau_loss: int | None = None  # the loss at the last progress
     plateau_round_count: int = 0  # trained rounds since then; negative after `defer_plateau`
     reserved_amount: int = 0  # forfeits that may still be refunded
+    # `round_reward` less the payout, over all rounds. Released pay can make it negative.
+    unspent_amount: int = 0
     # By key: pending amounts that the operator had paid out before a restore lost their audits.
     prepaid_amounts: dict[str, int] = {}
 
     def add_round(self, parameters: Parameters, header: RoundHeader) -> None:
         """Account for the training in a final round."""
+        payout = header.worker_reward + header.validator_reward
+        self.unspent_amount += parameters.round_reward - payout - header.released_amount
         if header.evaluation_loss is not None:
             self.loss = header.evaluation_loss
         if not header.accepted_count:
             return
-        self.last_payout = header.worker_reward + header.validator_reward
+        self.last_payout = payout
         self.trained_round_count += 1
         if header.evaluation_loss is None:
             return
@@ -50,10 +54,11 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
         self.plateau_round_count = -parameters.plateau_rounds
 
     def add_transfers(self, transfers: Iterable[Transfer]) -> None:
-        """Spend refunds, and return forfeits to the budget unless they were paid out."""
+        """Spend refunds and released pay. Forfeits return to the budget unless paid out."""
         for transfer in transfers:
             amount = self.prepaid_amounts.pop(transfer.key, 0)
-            self.spent_amount += transfer.refunded - max(0, transfer.forfeited - amount)
+            self.spent_amount += transfer.refunded + transfer.released
+            self.spent_amount -= max(0, transfer.forfeited - amount)
             if (amount := amount - transfer.vested - transfer.forfeited) > 0:
                 self.prepaid_amounts[transfer.key] = amount
 
@@ -63,8 +68,10 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
         return max(0, min(amount, budget - self.spent_amount)) if budget else amount
 
     def compute_reward_budget(self, parameters: Parameters) -> int:
-        """Return the most that the next round may pay."""
-        amount = self.limit_to_budget(parameters, self.reserved_amount + parameters.round_reward)
+        """Return the most that the next round may pay. Up to half goes to released pay."""
+        reward = parameters.round_reward
+        reward -= min(max(0, -self.unspent_amount), reward // 2)
+        amount = self.limit_to_budget(parameters, self.reserved_amount + reward)
         return max(0, amount - self.reserved_amount)
 
     def get_stop_reason(self, parameters: Parameters) -> str | None:

@@ -1,0 +1,254 @@
+"""The replays of a round's own shards, and whether they certify its other eligible updates.
+
+A replay needs the shard and the model, but not the update. So replays are announced at the cutoff
+for reservations, and run beside the workers' training. Their tasks open when the commits close,
+which discloses the seed of the sketches.
+
+If the budget covers all keys, each gets a vote, and the round waits for those. Otherwise a secret
+sample of the eligible keys is replayed, and the rest of the budget goes to votes on unvetted keys.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from hearthline.protocol.committees.audit_draws import list_auditor_order
+from hearthline.protocol.committees.audits import (
+    MAX_QUEUE_LENGTH,
+    Audit,
+    ReplayBudget,
+    compute_failure_margin,
+    count_replays,
+    is_small_pool,
+)
+from hearthline.protocol.committees.context import RevealedUpdate
+from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
+from hearthline.protocol.committees.records import (
+    AuditDraw,
+    AuditEvidence,
+    AuditProgress,
+    AuditResult,
+    SampleDispute,
+    SampleEvidence,
+)
+from hearthline.protocol.committees.registry import TaskRegistry
+from hearthline.protocol.committees.sample_rules import (
+    draw_keys,
+    iterate_sample_auditors,
+    plan_samples,
+)
+from hearthline.protocol.committees.samples import Sample
+from hearthline.protocol.committees.tasks import AnnouncementsEnded, ReplayAnnounced
+from hearthline.protocol.crypto import PublicKey, Seed
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring.decisions import FallbackReason, ReplayVerdict, Standing
+from hearthline.protocol.shards import Shard, derive_shard_seed
+
+VOTE_BUDGET_PERCENT = (
+    75  # of `replays_per_validator`; the rest is for absent auditors and conflicts
+)
+
+
+def count_vote_replays(parameters: Parameters, validator_count: int) -> int:
+    """Return the replays of a vote on an update of the open round, if every auditor answers."""
+    return count_replays(compute_failure_margin(parameters), validator_count)
+
+
+def count_covered_updates(parameters: Parameters, validator_count: int) -> int:
+    """Return the most updates of which a round replays every one."""
+    budget = parameters.replays_per_validator * validator_count * VOTE_BUDGET_PERCENT // 100
+    return budget // count_vote_replays(parameters, validator_count)
+
+
+class RoundReplays:
+    """Announces and runs the replays, and keeps each revealed update's verdict."""
+
+    def __init__(self, registry: TaskRegistry, seed: Seed) -> None:
+        opening, validator_count = registry.opening, len(registry.keys)
+        self.are_awaited = False  # every commitment has a vote
+        self.fallback_reason: FallbackReason | None = None  # set only if it takes some weight
+        self._registry = registry
+        self._seed = seed
+        self._is_enabled = opening.procedure.mode == "replayed"
+        self._plan = plan_samples(opening.parameters, validator_count)
+        self._vote_size = count_vote_replays(opening.parameters, validator_count)
+        self._covered_count = count_covered_updates(opening.parameters, validator_count)
+        self._budget = ReplayBudget(registry, seed)
+        self._has_room = False  # for the votes of keys that reserve after the cutoff
+        self._sample_auditors: dict[PublicKey, tuple[int, ...]] = {}  # in the order of the draw
+        self._vote_starts: dict[PublicKey, AuditProgress] = {}
+        self._announced_validators: set[int] = set()
+        self._tasks: dict[PublicKey, Audit | Sample] = {}
+        self._open_votes: list[Audit] = []
+        self._has_unreplayed_keys = False  # that are eligible, and have committed
+        self._finished: dict[PublicKey, tuple[ReplayVerdict, bytes]] = {}  # with the sketch
+
+    def announce_replays(self, standings: Mapping[PublicKey, Standing]) -> None:
+        """Draw from the keys that have a slot at the cutoff, and tell the auditors."""
+        if not self._is_enabled:
+            return
+        if len(standings) <= self._covered_count:
+            self._has_room = True
+            for key in standings:
+                self._announce_vote(key)
+            return
+        eligible = (key for key, item in standings.items() if item is Standing.ELIGIBLE)
+        keys = draw_keys(self._seed, "sample", eligible, self._plan.sample_count)
+        orders = iterate_sample_auditors(self._seed, self._registry.opening)
+        self._sample_auditors = dict(zip(keys, orders, strict=False))
+        for key, auditors in self._sample_auditors.items():
+            self._announce_replay(key, auditors)
+        count = self._covered_count - -(-len(keys) * self._plan.auditor_count // self._vote_size)
+        unvetted = (key for key, item in standings.items() if not item.is_vetted)
+        for key in draw_keys(self._seed, "vote", unvetted, count):
+            self._announce_vote(key)
+
+    def add_late_key(self, key: PublicKey) -> None:
+        """Announce a vote for a key that reserves after the cutoff, while all keys are covered."""
+        if self._has_room and len(self._vote_starts) < self._covered_count:
+            self._announce_vote(key)
+
+    def open_tasks(
+        self,
+        shards: Sequence[Shard],
+        standings: Sequence[Standing],
+        fallback_reason: FallbackReason | None,
+    ) -> None:
+        """Request the results for the committed `shards`. Idle reservations prevent no vote."""
+        registry = self._registry
+        self.are_awaited = self._is_enabled and len(shards) <= self._covered_count
+        if self.are_awaited:
+            self._sample_auditors = {}
+            self._budget.total_count = len(shards) * len(registry.keys)  # to replace any auditor
+        for shard, standing in zip(shards, standings, strict=True):
+            key = shard.worker
+            if key in self._sample_auditors:
+                self._tasks[key] = Sample(registry, shard, self._sample_auditors[key])
+            elif self.are_awaited or key in self._vote_starts:
+                start = self._vote_starts.get(key) or self._draw_vote(key)
+                self._tasks[key] = vote = Audit(registry, self._budget, shard, None, start)
+                self._open_votes.append(vote)
+            elif standing is Standing.ELIGIBLE:
+                self._has_unreplayed_keys = self._is_enabled
+        self._fall_back(fallback_reason)
+        self.advance_votes()
+        registry.publish_event(sorted(self._announced_validators), AnnouncementsEnded())
+
+    def advance_votes(self) -> None:
+        """Count the new answers."""
+        self._open_votes = [
+            vote for vote in self._open_votes if not vote.advance_vote() and vote.is_open
+        ]
+
+    def discard_results(self) -> None:
+        """Make the votes so far inconclusive, since they may rely on discarded suspensions."""
+        for task in self._tasks.values():
+            if isinstance(task, Audit):
+                task.discard_result()
+
+    def may_get_weight(self, update: RevealedUpdate) -> bool:
+        """Return whether some measurement and some verdict would give `update` weight."""
+        if not self._is_enabled or update.shard.worker in self._tasks:
+            return True
+        is_eligible = update.standing is Standing.ELIGIBLE and self.fallback_reason is None
+        return is_eligible or update.standing is Standing.REFERENCE
+
+    def is_awaited(self, update: RevealedUpdate) -> bool:
+        """Return whether the score of `update` waits for an open vote."""
+        return self.are_awaited and self._tasks[update.shard.worker].is_open
+
+    def get_verdict(self, update: RevealedUpdate) -> ReplayVerdict | None:
+        """Return the verdict on `update`, which is only probable before `finish_replay`."""
+        key = update.shard.worker
+        if (task := self._tasks.get(key)) is None:
+            return None
+        if isinstance(task, Sample):
+            return task.compute_verdict(update.sketch)
+        if (result := task.build_result(update.sketch)) is None:
+            return ReplayVerdict.PASSED if self.is_awaited(update) else ReplayVerdict.UNDECIDED
+        return ReplayVerdict.PASSED if result.is_passed else ReplayVerdict.FAILED
+
+    def finish_replay(self, update: RevealedUpdate) -> None:
+        """Accept no further answer for `update`, whose weight is being fixed."""
+        key = update.shard.worker
+        if (task := self._tasks.get(key)) is None or key in self._finished:
+            return
+        task.close_task()
+        verdict = self.get_verdict(update)
+        assert verdict is not None
+        self._finished[key] = (verdict, update.sketch)
+        if verdict is ReplayVerdict.REFUTED:
+            self._fall_back(FallbackReason.REFUTED_SAMPLE)
+
+    def finish_certification(self) -> None:
+        """Count the confirmed samples, once every revealed update has its verdict."""
+        count = sum(item is ReplayVerdict.CONFIRMED for item, _ in self._finished.values())
+        if count < self._plan.min_confirmed_count:
+            self._fall_back(FallbackReason.TOO_FEW_CONFIRMED)
+
+    def compute_timeout_ms(self, parameters: Parameters) -> int:
+        """Return how long a locked leaf may wait for votes after the reveal deadline."""
+        if not self.are_awaited:
+            return 0
+        registry = self._registry
+        sequence_count = registry.opening.procedure.shard_sequence_count
+        token_count = count_replay_tokens(registry.spec, sequence_count)
+        work_ms = CostModel(registry.spec, parameters).estimate_compute_ms(token_count)
+        # An auditor that answers only other tasks is replaced after `replays_per_validator`.
+        period_count = parameters.replays_per_validator + len(self._tasks)
+        if not is_small_pool(parameters, len(registry.keys)):  # replacements can be absent too
+            period_count += compute_failure_margin(parameters)
+        return (period_count + MAX_QUEUE_LENGTH) * (parameters.task_timeout_ms + 2 * work_ms)
+
+    def list_audit_results(self) -> list[AuditResult]:
+        """Return the results of the votes on scored updates."""
+        tasks = ((self._tasks[key], sketch) for key, (_, sketch) in self._finished.items())
+        results = (task.build_result(sketch) for task, sketch in tasks if isinstance(task, Audit))
+        return list(filter(None, results))
+
+    def list_disputes(self) -> dict[PublicKey, SampleDispute]:
+        """Return the samples that an audit must settle."""
+        return {
+            key: task.build_dispute(sketch)
+            for key, (verdict, sketch) in self._finished.items()
+            if verdict in (ReplayVerdict.DISPUTED, ReplayVerdict.REFUTED)
+            and isinstance(task := self._tasks[key], Sample)
+        }
+
+    def build_vote_evidence(self) -> tuple[AuditEvidence, ...]:
+        """Return the matching replays of each conclusive vote."""
+        votes = (task for task in self._tasks.values() if isinstance(task, Audit))
+        return tuple(filter(None, (vote.build_evidence() for vote in votes)))
+
+    def build_sample_evidence(self) -> tuple[SampleEvidence, ...]:
+        """Return every sample in the order of the draw, also those of keys without a commitment."""
+        return tuple(
+            task.build_evidence(self._finished[key][1] if key in self._finished else None)
+            if isinstance(task := self._tasks.get(key), Sample)
+            else SampleEvidence(key)
+            for key in self._sample_auditors
+        )
+
+    def _fall_back(self, reason: FallbackReason | None) -> None:
+        if self._has_unreplayed_keys and self.fallback_reason is None:
+            self.fallback_reason = reason
+
+    def _draw_vote(self, key: PublicKey) -> AuditProgress:
+        """Give each vote the validators after those of the last one, so that shares are equal."""
+        registry = self._registry
+        offset = len(self._vote_starts) * self._vote_size % len(registry.keys)
+        order = list_auditor_order(self._seed, registry.keys, offset)
+        draw = AuditDraw(registry.opening.round_number, offset)
+        self._vote_starts[key] = AuditProgress((), draw, tuple(order))
+        return self._vote_starts[key]
+
+    def _announce_vote(self, key: PublicKey) -> None:
+        auditors = self._draw_vote(key).order[: self._vote_size]
+        self._announce_replay(key, map(self._registry.indexes.__getitem__, auditors))
+
+    def _announce_replay(self, key: PublicKey, auditors: Iterable[int]) -> None:
+        registry = self._registry
+        sequence_count = registry.opening.procedure.shard_sequence_count
+        event = ReplayAnnounced(Shard(key, derive_shard_seed(self._seed, key), sequence_count))
+        for validator in auditors:
+            self._announced_validators.add(validator)
+            registry.statistics[validator].announced_count += 1
+            registry.publish_event((validator,), event)

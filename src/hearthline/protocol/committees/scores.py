@@ -1,0 +1,179 @@
+"""Turns locked leaves into scores, and passes the weights to the merge."""
+
+from collections.abc import Container
+from typing import NamedTuple
+
+from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
+from hearthline.protocol.committees.leaves import Leaf, MeasuredUpdate
+from hearthline.protocol.committees.range_merge import RangeMerge
+from hearthline.protocol.committees.replays import RoundReplays
+from hearthline.protocol.committees.sums import SumAssigner
+from hearthline.protocol.committees.waves import Waves
+from hearthline.protocol.scoring.credit import Credit, compute_credit
+from hearthline.protocol.scoring.decisions import ReplayVerdict
+from hearthline.protocol.scoring.measurements import Measurement
+
+
+class ScoredUpdate(NamedTuple):
+    """The agreed outcome of one commitment."""
+
+    result: Credit
+    measurement: Measurement | None = None
+    has_false_row: bool = False
+    scorers: tuple[int, ...] = ()
+    verdict: ReplayVerdict | None = None
+
+
+class Scores:
+    """Fixes a leaf's weights when it locks, as if the round were certified.
+
+    A later fallback replaces the merge with one of the few updates that keep their weight. A false
+    row that is found later changes only pay.
+    """
+
+    def __init__(
+        self, context: AttemptContext, replays: RoundReplays, waves: Waves, assigner: SumAssigner
+    ) -> None:
+        self.merge = RangeMerge(assigner)
+        self.updates: dict[int, ScoredUpdate] = {}
+        self.waiting_ms: dict[Leaf, int] = {}  # since when each locked leaf awaits its weights
+        self._context = context
+        self._replays = replays
+        self._waves = waves
+        self._assigner = assigner
+        self._is_certified = replays.fallback_reason is None  # as `updates` and `merge` assume
+        self._is_after_deadline = False
+        self._scored_leaves: list[Leaf] = []
+        self._accused_leaves: dict[int, Leaf] = {}  # scored, and with failed row checks
+        self._penalized = frozenset[int]()  # when those were last scored
+
+    @property
+    def has_open_repeats(self) -> bool:
+        """Whether a repeated row check can still change the pay of a scored update."""
+        checks = (leaf.failed_checks for leaf in self._accused_leaves.values())
+        return any(item and item.is_open for item in checks)
+
+    def add_update(self, update: RevealedUpdate, leaf: Leaf) -> None:
+        """Put `update` into the merge, unless it cannot get weight."""
+        if self._replays.may_get_weight(update):
+            self.merge.add_update(update, leaf.leaf_index)
+
+    def advance_scores(self, advanced_leaves: list[Leaf], *, is_after_deadline: bool) -> None:
+        """Score the locked leaves that wait for nothing, and start the sums of the others."""
+        clock_ms, self._is_after_deadline = self._context.registry.clock_ms, is_after_deadline
+        for leaf in [*self.waiting_ms, *(leaf for leaf in advanced_leaves if leaf.results)]:
+            if not self._must_wait(leaf, clock_ms - self.waiting_ms.get(leaf, clock_ms)):
+                self.waiting_ms.pop(leaf, None)
+                self._finish_leaf(leaf)
+            elif leaf not in self.waiting_ms:  # the wait rarely changes a weight
+                self.waiting_ms[leaf] = clock_ms
+                self.start_provisional_sum(leaf, leaf.results)
+        self._apply_repeats()
+        # With previews, a sum spans many leaves, so it waits for `Attempt.estimate_weights`.
+        if is_after_deadline and not self.merge.has_previews:
+            for leaf in advanced_leaves:
+                self.start_provisional_sum(leaf, leaf.pop_estimates())
+
+    def finish_scores(self) -> None:
+        """Decide the certification, once every reveal is scored."""
+        self._replays.finish_certification()
+        self._apply_fallback()
+
+    def start_provisional_sum(self, leaf: Leaf, results: list[MeasuredUpdate]) -> None:
+        """Sum `leaf` under the weights that `results` will probably get."""
+        weights = [
+            (item.update, self._score_update(item, (), ()).result.weight)
+            for item in results
+            if self.merge.has_update(item.update)
+        ]
+        if weights:
+            reporters = sorted(leaf.reports.keys() - self._context.registry.suspended)
+            self.merge.set_weights(weights, reporters, sorted(leaf.awaited), is_final=False)
+
+    def _must_wait(self, leaf: Leaf, wait_ms: int) -> bool:
+        """A leaf waits for the votes of a covered round, or for its repeats under open training."""
+        context, parameters = self._context, self._context.registry.parameters
+        if self._replays.are_awaited:
+            is_pending = any(map(self._replays.is_awaited, leaf.updates))
+            timeout_ms = self._replays.compute_timeout_ms(parameters)
+        else:
+            checks = leaf.failed_checks if context.rules.is_training_open else None
+            is_pending = checks is not None and checks.is_open
+            timeout_ms = parameters.task_timeout_ms + len(leaf.updates) * context.measure_ms
+        return is_pending and (wait_ms < timeout_ms or not self._is_after_deadline)
+
+    def _finish_leaf(self, leaf: Leaf) -> None:
+        for update in leaf.updates:
+            self._replays.finish_replay(update)
+        self._apply_fallback()
+        self._scored_leaves.append(leaf)
+        if leaf.failed_checks and self._context.rules.is_training_open:
+            leaf.failed_checks.close_repeats()
+        elif leaf.failed_checks:
+            self._accused_leaves[leaf.leaf_index] = leaf
+        self._score_leaf(leaf)
+        self._fix_weights(leaf)
+
+    def _score_leaf(self, leaf: Leaf) -> None:
+        false_rows = leaf.failed_checks.list_false_rows() if leaf.failed_checks else ()
+        scorers = tuple(leaf.counted)
+        for item in leaf.results:
+            self.updates[item.update.update_index] = self._score_update(item, false_rows, scorers)
+
+    def _score_update(
+        self, item: MeasuredUpdate, false_rows: Container[int], scorers: tuple[int, ...]
+    ) -> ScoredUpdate:
+        update = item.update
+        verdict, has_false_row = (
+            self._replays.get_verdict(update),
+            update.update_index in false_rows,
+        )
+        result = compute_credit(
+            self._context.rules,
+            item.measurement,
+            update.shard.sequence_count,
+            has_false_row=has_false_row,
+            standing=update.standing,
+            verdict=verdict,
+            is_certified=self._is_certified,
+        )
+        return ScoredUpdate(result, item.measurement, has_false_row, scorers, verdict)
+
+    def _fix_weights(self, leaf: Leaf) -> None:
+        updates = filter(self.merge.has_update, leaf.updates)
+        weights = [(item, self.updates[item.update_index].result.weight) for item in updates]
+        self.merge.set_weights(weights, leaf.counted, (), is_final=True)
+
+    def _apply_repeats(self) -> None:
+        """Score the leaves again whose false rows an answer or a penalty may have changed."""
+        context, penalized = self._context, self._context.registry.penalized
+        indexes, context.repeated_leaf_indexes = context.repeated_leaf_indexes, set()
+        if added := penalized - self._penalized:
+            self._penalized = penalized
+            indexes.update(
+                i for i, leaf in self._accused_leaves.items() if leaf.involves_any(added)
+            )
+        for index in sorted(indexes & self._accused_leaves.keys()):
+            leaf = self._accused_leaves[index]
+            assert leaf.failed_checks is not None
+            leaf.failed_checks.close_repeats(penalized)
+            self._score_leaf(leaf)
+
+    def _apply_fallback(self) -> None:
+        if not self._is_certified or self._replays.fallback_reason is None:
+            return
+        self._is_certified = False
+        self.merge.close_sums()
+        self.merge = RangeMerge(self._assigner, self.merge.inputs.version + 1)
+        leaves = self._waves.leaves
+        self._add_leaves([leaf for leaf in leaves if leaf.progress.start_ms is not None])
+        self.merge.close_wave(is_after_deadline=self._is_after_deadline)
+        for leaf in self._scored_leaves:
+            self._score_leaf(leaf)
+            self._fix_weights(leaf)
+        self._add_leaves([leaf for leaf in leaves if leaf.progress.start_ms is None])
+
+    def _add_leaves(self, leaves: list[Leaf]) -> None:
+        for leaf in leaves:
+            for update in leaf.updates:
+                self.add_update(update, leaf)

@@ -1,0 +1,97 @@
+"""The order in which pending accounts and deferred claims are audited."""
+
+import itertools
+from collections import Counter
+from collections.abc import Mapping, Set
+
+from hearthline.protocol.committees.audits import (
+    SETTLEMENT_DRAW_FACTOR,
+    compute_audits_per_round,
+    compute_settlement_margin,
+)
+from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.ledger.pending import AccountId, PendingAccount, build_separate_id, get_key
+from hearthline.protocol.ledger.vesting import VestingLedger
+from hearthline.protocol.records import RoundOpening
+
+# For a key without vested pay. An active key's priority grows with the cube of its age, so it waits
+# 40% as long. With more, keys that always fail delay the others further (journal/audit-order.md).
+FIRST_AUDIT_PRIORITY_FACTOR = 16
+_DISPUTE_BUDGET_DIVISOR = 4  # colluders can dispute every sample that they are drawn for
+
+
+def list_audit_queue(
+    ledger: VestingLedger, opening: RoundOpening, proven_keys: Set[PublicKey] = frozenset()
+) -> list[AccountId]:
+    """Return disputed samples, then unfinished audits, then the rest by amount times squared age.
+
+    The age lets a small amount of a departed key overtake the growing amounts of active ones.
+    Postponed audits wait while there are others. Each one also lowers the priority of other updates
+    of its round, whose model may be lost. Suspect claims of unproven keys cost nothing to make, so
+    they get only the audits that nothing else needs.
+    """
+    accounts, number = ledger.accounts | ledger.claims, opening.round_number
+    postponed = (account for account in accounts.values() if account.retry_round > number)
+    postponed_counts = Counter(account.audit_target.round_number for account in postponed)
+
+    def get_priority(account_id: AccountId) -> tuple[bool, int]:
+        account = accounts[account_id]
+        tranche = account.next_tranche
+        priority = tranche.amount * (number - tranche.first_round) ** 2
+        if not (account.held or get_key(account_id) in proven_keys):
+            priority *= FIRST_AUDIT_PRIORITY_FACTOR
+        postponed_count = postponed_counts.get(tranche.samples[0].round_number, 0)
+        return account.in_audit is not None, priority >> 2 * postponed_count
+
+    blocked_ids = _find_blocked_accounts(ledger.accounts)
+    ids = [item for item in accounts if item not in blocked_ids]
+    due_ids = [item for item in ids if accounts[item].retry_round <= number]
+    disputed_ids, main_ids, suspect_ids = [], [], []
+    for account_id in sorted(due_ids or ids, key=get_priority, reverse=True):
+        account = accounts[account_id]
+        if account.dispute:
+            disputed_ids.append(account_id)
+        elif account.is_suspect and not account.in_audit and get_key(account_id) not in proven_keys:
+            suspect_ids.append(account_id)
+        else:
+            main_ids.append(account_id)
+    disputed_ids.sort(key=lambda item: _rank_dispute(accounts[item]), reverse=True)
+    margin = SETTLEMENT_DRAW_FACTOR * compute_settlement_margin(opening.parameters)
+    count = compute_audits_per_round(opening.parameters, len(opening.validators), margin)
+    count = max(1, count // _DISPUTE_BUDGET_DIVISOR)
+    queue = _interleave_queue(accounts, main_ids, number)
+    return [*disputed_ids[:count], *queue, *disputed_ids[count:], *suspect_ids]
+
+
+def _rank_dispute(claim: PendingAccount) -> tuple[bool, int, bool]:
+    """A false update has more accusers than colluders can give an honest one."""
+    assert claim.dispute is not None
+    return claim.dispute.is_refuted, len(claim.dispute.accusations), claim.in_audit is not None
+
+
+def _find_blocked_accounts(accounts: Mapping[AccountId, PendingAccount]) -> set[AccountId]:
+    """Return the shared accounts with a refund whose sample still awaits its own audit."""
+    keys = {key for item in accounts if (key := get_key(item)) != item and key in accounts}
+    return {
+        key
+        for key in keys
+        for tranche in accounts[key].tranches
+        if build_separate_id(tranche.samples[0]) in accounts
+    }
+
+
+def _interleave_queue(
+    accounts: Mapping[AccountId, PendingAccount], queue: list[AccountId], round_number: int
+) -> list[AccountId]:
+    """Give every second new audit to an account with an award of the last round.
+
+    Keys that have left can then at most double the wait of those that stay.
+    """
+    started_ids: list[AccountId] = []
+    groups: tuple[list[AccountId], list[AccountId]] = ([], [])
+    for account_id in queue:
+        account = accounts[account_id]
+        is_active = account.next_tranche.parts[-1].round_number == round_number - 1
+        group = started_ids if account.in_audit else groups[(round_number + is_active) % 2]
+        group.append(account_id)
+    return [*started_ids, *filter(None, itertools.chain(*itertools.zip_longest(*groups)))]

@@ -1,0 +1,66 @@
+"""The facts that decide an update's weight and pay, and the reasons that a record gives."""
+
+from enum import StrEnum
+
+
+class Standing(StrEnum):
+    """What the pool knew about a key when it got its slot."""
+
+    UNVETTED = "unvetted"
+    LATE = "late"  # vetted, but it reserved after the sample was drawn
+    UNDELIVERED = "undelivered"  # vetted, but it revealed nothing for its previous reservation
+    ELIGIBLE = "eligible"  # vetted, and in the population from which the sample is drawn
+    REFERENCE = "reference"
+
+    @property
+    def is_vetted(self) -> bool:
+        """Whether the key has passed an audit, or the operator has named it."""
+        return self is not Standing.UNVETTED
+
+
+class ReplayVerdict(StrEnum):
+    """The result of an update's replays in its own round."""
+
+    PASSED = "passed"  # by a vote, which is an audit
+    FAILED = "failed"
+    CONFIRMED = "confirmed"  # a sample: most of its auditors match the update, and none differs
+    DISPUTED = "disputed"  # a sample: an auditor has another result
+    REFUTED = "refuted"  # a sample: all its auditors agree on another result
+    UNDECIDED = "undecided"  # too few auditors had answered when the update was scored
+
+
+class DeferralReason(StrEnum):
+    """Why an update is paid only after an audit of its key's deferred updates."""
+
+    FALSE_ROW = "false_row"
+    HARMFUL = "harmful"
+    NOT_FROM_SHARD = "not_from_shard"
+    NO_GAIN = "no_gain"
+    UNTESTED = "untested"
+    DISPUTED = "disputed"
+
+    @property
+    def is_failed_test(self) -> bool:
+        """Whether the update failed a test that honest updates rarely fail."""
+        return self not in (DeferralReason.UNTESTED, DeferralReason.DISPUTED)
+
+
+class NoWeightReason(StrEnum):
+    """Why an update that has credit was not merged."""
+
+    UNVETTED = "unvetted"
+    LATE = "late"
+    UNDELIVERED = "undelivered"
+    UNCONFIRMED = "unconfirmed"
+    FALLBACK = "fallback"
+    NO_GAIN = "no_gain"
+
+
+class FallbackReason(StrEnum):
+    """Why a round merges only its replayed and its reference updates."""
+
+    REFUTED_SAMPLE = "refuted_sample"
+    TOO_FEW_CONFIRMED = "too_few_confirmed"
+    UNSETTLED_REFUTATION = "unsettled_refutation"
+    FAILED_AUDIT = "failed_audit"
+    RESTORE = "restore"
