@@ -21,7 +21,10 @@ from hearthline.pool.config import (
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import fill_empty_directory, write_atomically
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.scoring.rules import compute_capacity, compute_gradient_batch_count
+from hearthline.protocol.scoring.rules import (
+    compute_gradient_batch_count,
+    compute_newcomer_capacity,
+)
 
 
 def prepare_run(
@@ -71,7 +74,7 @@ def _check_pool_limits(
         raise HearthlineError(
             f"rounds is {scenario.rounds}, but the held-out data serves {max_rounds}"
         )
-    if (capacity := compute_capacity(*arguments)) < scenario.workers + REFERENCE_COUNT:
+    if (capacity := compute_newcomer_capacity(*arguments)) < scenario.workers + REFERENCE_COUNT:
         report_message(
             f"{scenario.validators} validators admit {capacity} keys per round; "
             "the others will be refused with pool_full"

@@ -69,7 +69,7 @@ def _print_account(account: "Account", minimum_stake: int = 0) -> None:
 
 
 def _print_worker_rounds(statement: "Statement[UpdateResult]") -> None:
-    from hearthline.protocol.scoring.credit import explain_zero
+    from hearthline.protocol.scoring.explanations import explain_zero
     from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
     rounds = statement.rounds

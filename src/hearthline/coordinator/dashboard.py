@@ -6,7 +6,7 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from hearthline.protocol.scoring.credit import explain_zero
+from hearthline.protocol.scoring.explanations import explain_zero
 from hearthline.protocol.scoring.measurements import Measurement, RowCheck, ZeroReason
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")

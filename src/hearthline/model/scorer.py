@@ -89,10 +89,11 @@ class ScoringRequest(NamedTuple):
     shard: Shard
     data: NDArray[np.uint8]
     check: CheckInputs | None = None
+    is_screened: bool = True  # if not, it gets no divergence
 
 
 class _Update(NamedTuple):
-    values: NDArray[np.int16] | None  # None if the update is invalid
+    values: NDArray[np.int16] | None  # None if the update is invalid or not screened
     measurement: Measurement  # without the divergence
     row_check: RowCheck = RowCheck()
 
@@ -164,7 +165,7 @@ class UpdateScorer:
         row_gain, spread = summarize_row_gains(row_gains)
         measurement = Measurement(norm=norm, gain=gain, excess=row_gain - gain, spread=spread)
         if check is None:
-            return _Update(values, measurement)
+            return _Update(values if request.is_screened else None, measurement)
         limits = self._compute_error_limits(check, is_preview=exact_norm is not None)
         row_check = self._check_terms(check.selection, products.row_terms, limits)
         return _Update(values, measurement, row_check)

@@ -35,11 +35,11 @@ class TrainedUpdate(NamedTuple):
     sequence_count: int
 
 
-class StepResults(NamedTuple):
-    """The fields of `TrainedUpdate`, in float32."""
+class Checkpoint(NamedTuple):
+    """The whole state of the training after `sequence_count` sequences."""
 
     difference: Adapter
-    state: NDArray[np.float32]
+    squares: NDArray[np.float32]  # the sum of the squares of all steps' gradients
     sequence_count: int
 
 
@@ -52,12 +52,17 @@ def run_steps(
     batch_size: int,
     learning_rate: float,
     should_stop: Callable[[], bool] | None = None,
-) -> StepResults:
-    """Take one preconditioned step of RMS `learning_rate` per batch of `tokens`."""
+    start: Checkpoint | None = None,
+) -> Checkpoint:
+    """Take one preconditioned step of RMS `learning_rate` per batch of `tokens` after `start`."""
     initial, values = network.load_vector(adapter), network.load_vector(adapter)
     difference, gradient, squares = (torch.zeros_like(values) for _ in range(3))
-    factors = network.split_trainable_adapter(values, gradient)
     sequence_count = 0
+    if start is not None:
+        difference, squares = map(network.load_vector, start[:2])
+        sequence_count = start.sequence_count
+        torch.add(initial, difference, out=values)
+    factors = network.split_trainable_adapter(values, gradient)
     while len(batch := tokens[sequence_count:][:batch_size]):
         # Later steps start from weights that depend on the secret shard.
         with contextlib.nullcontext() if sequence_count else network.bound_normalization():
@@ -70,7 +75,7 @@ def run_steps(
         sequence_count += len(batch)
         if should_stop is not None and should_stop():
             break
-    return StepResults(difference.cpu().numpy(), np.sqrt(squares.cpu().numpy()), sequence_count)
+    return Checkpoint(difference.cpu().numpy(), squares.cpu().numpy(), sequence_count)
 
 
 def measure_distance(values: NDArray[np.int16], expected: NDArray[np.int16]) -> float:
@@ -114,8 +119,12 @@ class ProcedureTrainer:
         self, tokens: Tokens, should_stop: Callable[[], bool] | None = None
     ) -> TrainedUpdate:
         """Train on `tokens` in order. `should_stop` is polled after each optimizer step."""
-        difference, state, sequence_count = self.compute_difference(tokens, should_stop)
-        difference *= np.float32(self._procedure.update_scale)
+        return self.build_update(self.compute_difference(tokens, should_stop))
+
+    def build_update(self, checkpoint: Checkpoint) -> TrainedUpdate:
+        """Scale and round the result of the training up to `checkpoint`."""
+        difference = checkpoint.difference * np.float32(self._procedure.update_scale)
+        state, sequence_count = np.sqrt(checkpoint.squares), checkpoint.sequence_count
         if not np.isfinite(difference).all() or not np.isfinite(state).all():
             difference[:] = state[:] = 0  # earns nothing, and stops no worker or auditor
         values = quantize_update(self._network.spec, difference, self._max_update_norm)
@@ -135,12 +144,15 @@ class ProcedureTrainer:
         return max(distances) <= _STABLE_TOLERANCE_SHARE * tolerance
 
     def compute_difference(
-        self, tokens: Tokens, should_stop: Callable[[], bool] | None = None
-    ) -> StepResults:
-        """Return the result of `train_shard` before it is scaled and rounded."""
+        self,
+        tokens: Tokens,
+        should_stop: Callable[[], bool] | None = None,
+        start: Checkpoint | None = None,
+    ) -> Checkpoint:
+        """Train on `tokens`, or on those after the checkpoint `start`, with the same result."""
         batch_size, rate = self._procedure.training_batch_size, self._procedure.learning_rate
         inputs = (self._network, self._preconditioner, self._adapter)
-        return run_steps(*inputs, tokens, batch_size, rate, should_stop)
+        return run_steps(*inputs, tokens, batch_size, rate, should_stop, start)
 
 
 class Trainer(ProcedureTrainer):

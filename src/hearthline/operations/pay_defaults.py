@@ -5,15 +5,15 @@ from collections.abc import Collection
 from msgspec.structs import replace
 
 from hearthline.protocol.committees.audits import (
-    IN_ROUND_BUDGET_PERCENT,
     compute_audits_per_round,
     is_small_pool,
 )
 from hearthline.protocol.committees.costs import count_replay_tokens
+from hearthline.protocol.committees.replays import VOTE_BUDGET_PERCENT
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
-from hearthline.protocol.scoring.rules import compute_capacity
+from hearthline.protocol.scoring.rules import compute_screening_capacity
 
 MAX_BUSY_PERCENT = 80  # of a round, for a validator's scoring and audits together
 SMALL_POOL_WORKER_COUNT = 12
@@ -58,7 +58,7 @@ def fit_evaluation_budget(
     if not is_small_pool(parameters, validator_count):
         worker_count = max(worker_count, MIN_WORKERS_PER_VALIDATOR * validator_count)
     worker_count = min(parameters.max_workers, worker_count)
-    while compute_capacity(spec, parameters, validator_count) < worker_count:
+    while compute_screening_capacity(spec, parameters, validator_count) < worker_count:
         budget = parameters.scoring.evaluation_budget + 1
         scoring = replace(parameters.scoring, evaluation_budget=budget)
         parameters = replace(parameters, scoring=scoring)
@@ -82,7 +82,7 @@ def fit_small_pool_replays(parameters: Parameters, validator_count: int) -> Para
     if not (validator_count and is_small_pool(parameters, validator_count)):
         return parameters
     total_count = SMALL_POOL_WORKER_COUNT * (validator_count // 2 + 1)
-    count = -(-100 * total_count // (IN_ROUND_BUDGET_PERCENT * validator_count))
+    count = -(-100 * total_count // (VOTE_BUDGET_PERCENT * validator_count))
     return replace(parameters, replays_per_validator=max(parameters.replays_per_validator, count))
 
 

@@ -23,11 +23,11 @@ from hearthline.protocol.committees.draws import compute_committee_count
 from hearthline.protocol.committees.step_search import MAX_STEP_PART_COUNT
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
-from hearthline.protocol.ledger.vesting import FIRST_AUDIT_PRIORITY_FACTOR
+from hearthline.protocol.ledger.audit_queue import FIRST_AUDIT_PRIORITY_FACTOR
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
 from hearthline.protocol.scoring.rewards import compute_reward_pools
-from hearthline.protocol.scoring.rules import compute_capacity, plan_evidence
+from hearthline.protocol.scoring.rules import compute_screening_capacity, plan_evidence
 from hearthline.protocol.training.procedure import TRAINING_SHARE, ScheduleState
 from hearthline.protocol.training.schedule import compute_procedure
 
@@ -83,7 +83,7 @@ def compute_plan(deployment: Deployment) -> Plan:
     """Return the plan of `deployment` under the reveal burst."""
     parameters, count = deployment.parameters, deployment.validator_count
     spec, worker_count = deployment.spec, deployment.worker_count
-    capacity = compute_capacity(spec, parameters, count)
+    capacity = compute_screening_capacity(spec, parameters, count)
     _check_deployment(deployment, capacity)
     colluder_count = round(deployment.hostile_share * count)
     unresponsive_count = round(deployment.unresponsive_share * count)

@@ -1,7 +1,11 @@
-"""Replays shards for audits. A replay that outlasts its round continues in the next."""
+"""Replays shards: the open round's beside its workers, and earlier ones in the time that is left.
+
+A replay of an earlier shard that outlasts its round continues in the next.
+"""
 
 import asyncio
 from collections import OrderedDict
+from collections.abc import Container, Coroutine
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -9,7 +13,7 @@ from numpy.typing import NDArray
 
 from hearthline.client.failover import cancel_task
 from hearthline.model.network import Network
-from hearthline.model.training import Trainer
+from hearthline.model.training import Checkpoint, TrainedUpdate, Trainer
 from hearthline.protocol.arithmetic.sketch import compute_sketch
 from hearthline.protocol.committees.tasks import AuditTask
 from hearthline.protocol.committees.votes import Row, join_sketches
@@ -18,7 +22,9 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import count_training_sequences
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.shards import Shard, compute_shard_indexes
+from hearthline.validator.checkpoints import CheckpointStore, list_part_ends
 from hearthline.validator.context import ValidatorContext
+from hearthline.validator.replay_lock import Rank, ReplayLock, ReplayPriority
 
 MAX_KEPT_REPLAY_COUNT = 64  # for audits whose report missed the end of a round
 
@@ -27,13 +33,28 @@ class ReplayInputs(NamedTuple):
     """What the replay of one shard downloads."""
 
     opening: RoundOpening
-    sketch_seed: Seed
+    shard: Shard
     tokens: NDArray[np.int32]
     adapter: NDArray[np.float32]
 
 
 def _has_failed(task: asyncio.Task[Any]) -> bool:
     return task.done() and (task.cancelled() or task.exception() is not None)
+
+
+def _sketch_update(seed: Seed, update: TrainedUpdate) -> Row:
+    return join_sketches(compute_sketch(seed, update.values), compute_sketch(seed, update.state))
+
+
+def _start_sketch(seed: Seed, training: asyncio.Task[TrainedUpdate]) -> asyncio.Task[Row]:
+    """Return a task that sketches the result of `training`, and whose cancellation stops that."""
+
+    async def sketch_result() -> Row:
+        return await asyncio.to_thread(_sketch_update, seed, await training)
+
+    task = asyncio.create_task(sketch_result())
+    task.add_done_callback(lambda _: cancel_task(training))
+    return task
 
 
 class AuditRunner:
@@ -43,90 +64,161 @@ class AuditRunner:
         self._is_exact = is_exact  # whether this machine reproduced the known answer bit for bit
         self._context = context
         self._replays: OrderedDict[tuple[int, Shard], asyncio.Task[Row]] = OrderedDict()
-        self._lock = asyncio.Lock()  # held from the start of a replay until its end
+        self._announced: dict[Seed, tuple[Shard, asyncio.Task[TrainedUpdate]]] = {}  # by shard seed
+        self._checkpoints: CheckpointStore | None = None  # of the announced replays
+        self._lock = ReplayLock()
         self._budget = asyncio.Semaphore(0)
         self._round_number = 0
-        self._trainers: dict[int, Trainer] = {}  # of the last replay's round
+        self._trainers: dict[int, Trainer] = {}  # of the open round, and of the last earlier one
         self._adapters: dict[int, asyncio.Task[NDArray[np.float32]]] = {}  # by round
         self._audited_rounds: set[int] = set()  # by the tasks of this round
 
     def start_round(self, opening: RoundOpening) -> None:
         """Renew the budget, unless the round is only being restarted."""
         if opening.round_number != self._round_number:
+            self._drop_announcements()
             self._round_number = opening.round_number
             self._budget = asyncio.Semaphore(opening.parameters.replays_per_validator)
             for number in self._adapters.keys() - self._audited_rounds:
                 cancel_task(self._adapters.pop(number))
             self._audited_rounds.clear()
 
+    def announce_replay(self, shard: Shard) -> None:
+        """Train the open round's `shard` ahead of the audits of earlier rounds."""
+        if shard.seed not in self._announced:
+            self._checkpoints = self._checkpoints or CheckpointStore(self._context.directory)
+            rank = self._lock.create_rank(ReplayPriority.ANNOUNCED)
+            training = asyncio.create_task(self._run_announced(shard, rank))
+            self._announced[shard.seed] = shard, training
+
+    def end_announcements(self, requested_seeds: Container[Seed]) -> None:
+        """Stop the announced replays whose shard seeds are not among `requested_seeds`."""
+        for seed in [item for item in self._announced if item not in requested_seeds]:
+            self._cancel_announced(seed)
+
     async def replay_shard(self, task: AuditTask) -> Row:
         """Return the answer to `task`. Cancelling this call leaves a started replay running."""
         key = (task.round_number, task.shard)
         replay = self._replays.get(key)
         if replay is None or _has_failed(replay):
-            inputs = await self.fetch_inputs(*key)  # without the lock: a lost blob never arrives
-            is_in_round = task.round_number == self._round_number
-            budget = asyncio.Semaphore() if is_in_round else self._budget
-            await budget.acquire()  # without the lock, which in-round replays need
-            try:
-                await self._lock.acquire()
-            except asyncio.CancelledError:
-                budget.release()
-                raise
-            replay = asyncio.create_task(self.compute_replay(task.round_number, inputs))
-            self._replays[key] = replay
-            replay.add_done_callback(lambda _: self._lock.release())
+            replay = self._replays[key] = await self._start_replay(*key)
             if len(self._replays) > MAX_KEPT_REPLAY_COUNT:
                 self._replays.popitem(last=False)
         return await asyncio.shield(replay)
 
     def cancel_replay(self, task: AuditTask) -> None:
         """Stop the replay of `task`, whose audit has ended."""
+        self._cancel_announced(task.shard.seed)
         if replay := self._replays.pop((task.round_number, task.shard), None):
             replay.cancel()
 
     async def close(self) -> None:
         """Stop the running replay and all downloads."""
-        tasks = [*self._replays.values(), *self._adapters.values()]
+        tasks: list[asyncio.Task[Any]] = [*self._replays.values(), *self._adapters.values()]
+        tasks += (training for _, training in self._announced.values())
         for task in tasks:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
+        self._drop_announcements()
+
+    async def fetch_sketch_seed(self, round_number: int) -> Seed:
+        """Return the seed that the close of the round's commits has disclosed."""
+        return (await self._context.coordinator.get_challenge(round_number)).seed
 
     async def fetch_inputs(self, round_number: int, shard: Shard) -> ReplayInputs:
         """Download the inputs of a replay. The model's download outlasts a cancellation."""
         coordinator, assets = self._context.coordinator, self._context.assets
         self._audited_rounds.add(round_number)
         opening = await coordinator.get_worker_opening(round_number)
-        seed = (await coordinator.get_challenge(round_number)).seed
         indexes = compute_shard_indexes(shard, count_training_sequences(opening.data))
         tokens = await assets.fetch_rows(opening.data, indexes)
         if round_number not in self._adapters or _has_failed(self._adapters[round_number]):
             self._adapters[round_number] = asyncio.create_task(assets.fetch_adapter(opening.model))
         adapter = await asyncio.shield(self._adapters[round_number])
-        return ReplayInputs(opening, seed, tokens, adapter)
+        return ReplayInputs(opening, shard, tokens, adapter)
 
-    async def compute_replay(self, round_number: int, inputs: ReplayInputs) -> Row:
-        """Train with the model and procedure of `round_number`, and sketch the result."""
-        opening, seed, tokens, adapter = inputs
-        if round_number not in self._trainers:
-            for number in self._trainers.keys() & self._adapters.keys():
-                if self._adapters[number].done():
-                    cancel_task(self._adapters.pop(number))
-            self._trainers.clear()
-            read_rows = self._context.assets.build_row_reader(opening.data)
-            self._trainers[round_number] = await self._context.threads.run_replay(
-                lambda network: Trainer(network, opening, adapter, read_rows)
+    async def train_shard(self, inputs: ReplayInputs, rank: Rank) -> TrainedUpdate:
+        """Train with the model and procedure of the shard's round. `rank` holds the lock."""
+        opening, shard, tokens, _ = inputs
+        threads, trainer = self._context.threads, await self._get_trainer(inputs)
+        store = self._checkpoints if opening.round_number == self._round_number else None
+        checkpoint = await store.find_checkpoint(shard) if store else None
+        sizes = (opening.procedure.shard_sequence_count, opening.procedure.training_batch_size)
+
+        def train_part(end: int, start: Checkpoint | None) -> Coroutine[Any, Any, Checkpoint]:
+            return threads.run_replay(
+                lambda _: trainer.compute_difference(tokens[:end], start=start)
             )
-        trainer = self._trainers[round_number]
 
-        def train_shard(_: Network) -> Row:
-            update = trainer.train_shard(tokens)
-            tolerance = opening.parameters.audit_tolerance
+        start_count = checkpoint.sequence_count if checkpoint else 0
+        for end in list_part_ends(start_count, len(tokens), *sizes):
+            await self._lock.acquire(rank)
+            checkpoint = await train_part(end, checkpoint)
+            if store and rank[0] == ReplayPriority.ANNOUNCED and end < len(tokens):
+                await store.add_checkpoint(shard, checkpoint)
+
+        def finish_training(_: Network) -> TrainedUpdate:
+            assert checkpoint is not None
+            update, tolerance = trainer.build_update(checkpoint), opening.parameters.audit_tolerance
             if not (self._is_exact or trainer.is_result_stable(tokens, update, tolerance)):
                 message = f"this machine's rounding errors exceed audit_tolerance ({tolerance})"
                 raise RefusedError(ErrorCode.UNAVAILABLE, message)
-            return join_sketches(
-                compute_sketch(seed, update.values), compute_sketch(seed, update.state)
-            )
+            return update
 
-        return await self._context.threads.run_replay(train_shard)
+        return await threads.run_replay(finish_training)
+
+    async def _run_announced(self, shard: Shard, rank: Rank) -> TrainedUpdate:
+        inputs = await self.fetch_inputs(self._round_number, shard)
+        await self._lock.acquire(rank)
+        try:
+            return await self.train_shard(inputs, rank)
+        finally:
+            self._lock.release(rank)
+
+    async def _start_replay(self, round_number: int, shard: Shard) -> asyncio.Task[Row]:
+        """Return the task of a replay that is running or finished."""
+        seed = await self.fetch_sketch_seed(round_number)
+        announced = self._announced.get(shard.seed)
+        if announced and announced[0] == shard and not _has_failed(announced[1]):
+            return _start_sketch(seed, self._announced.pop(shard.seed)[1])
+        self._cancel_announced(shard.seed)  # a partial shard continues from a checkpoint
+        inputs = await self.fetch_inputs(round_number, shard)  # unlocked: a lost blob never arrives
+        is_in_round = round_number == self._round_number
+        budget = asyncio.Semaphore() if is_in_round else self._budget
+        await budget.acquire()
+        priority = ReplayPriority.REQUESTED if is_in_round else ReplayPriority.EARLIER
+        rank = self._lock.create_rank(priority)
+        try:
+            await self._lock.acquire(rank)
+        except asyncio.CancelledError:
+            budget.release()
+            raise
+        training = asyncio.create_task(self.train_shard(inputs, rank))
+        training.add_done_callback(lambda _: self._lock.release(rank))
+        return _start_sketch(seed, training)
+
+    def _cancel_announced(self, seed: Seed) -> None:
+        if announced := self._announced.pop(seed, None):
+            cancel_task(announced[1])
+
+    async def _get_trainer(self, inputs: ReplayInputs) -> Trainer:
+        opening, adapter, number = inputs.opening, inputs.adapter, inputs.opening.round_number
+        if number not in self._trainers:
+            for unused in self._trainers.keys() - {self._round_number}:
+                del self._trainers[unused]
+                if unused in self._adapters and self._adapters[unused].done():
+                    cancel_task(self._adapters.pop(unused))
+            read_rows = self._context.assets.build_row_reader(opening.data)
+            self._trainers[number] = await self._context.threads.run_replay(
+                lambda network: Trainer(network, opening, adapter, read_rows)
+            )
+        return self._trainers[number]
+
+    def _drop_announcements(self) -> None:
+        self.end_announcements(())
+        for key, replay in list(self._replays.items()):
+            if key[0] == self._round_number and not replay.done():
+                cancel_task(self._replays.pop(key))
+        if self._checkpoints is not None:
+            self._checkpoints.close()
+            self._checkpoints = None

@@ -24,7 +24,8 @@ MEMORY_LIMIT = 3 * 2**29  # bytes of updates and row gradients
 class BufferStore:
     """Maps keys to buffers that never change."""
 
-    def __init__(self, directory: Path) -> None:
+    def __init__(self, directory: Path, memory_limit: int | None = None) -> None:
+        self._memory_limit = MEMORY_LIMIT if memory_limit is None else memory_limit
         self._in_memory: dict[Hashable, Buffer] = {}
         self._memory_size = 0
         self._reserved = memoryview(b"")
@@ -48,13 +49,13 @@ class BufferStore:
             self._open_files.close()
 
     async def reserve_memory(self, size: int) -> None:
-        """Prepare `size` bytes, within MEMORY_LIMIT. Call this once.
+        """Prepare `size` bytes, within the memory limit. Call this once.
 
         Writing to them now keeps page faults, which are slow in virtual machines, out of the burst.
         """
         # A finished round's tasks form reference cycles, and any slice keeps its whole reservation.
         gc.collect()
-        size = min(size, MEMORY_LIMIT - self._memory_size)
+        size = min(size, self._memory_limit - self._memory_size)
         self._memory_size += size
         self._reserved = await asyncio.to_thread(_map_memory, size)
 
@@ -70,7 +71,7 @@ class BufferStore:
             if len(data) <= len(self._reserved):
                 self._in_memory[key] = buffer = self._reserved[: len(data)]
                 buffer[:], self._reserved = data, self._reserved[len(data) + -len(data) % 64 :]
-            elif self._memory_size + len(data) <= MEMORY_LIMIT:
+            elif self._memory_size + len(data) <= self._memory_limit:
                 self._memory_size += len(data)
                 self._in_memory[key] = data
             else:

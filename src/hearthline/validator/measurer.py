@@ -143,7 +143,9 @@ class Measurer:
         if row := self._rows_by_file.get((update.shard, update.measured_blob.digest)):
             return row[: len(Measurement._fields)]
         data = await self._fetch_file(update, is_high_priority=True)
-        requests = [ScoringRequest(update.shard, np.frombuffer(data, np.uint8))]
+        requests = [
+            ScoringRequest(update.shard, np.frombuffer(data, np.uint8), None, update.is_screened)
+        ]
         create_scorer, _ = await asyncio.shield(self._scorer)
         async with self._context.threads.reserve_executor(JobPriority.VOTE) as executor:
             rows = await executor.call_with_scorer(
@@ -152,10 +154,10 @@ class Measurer:
         return rows[0][0]
 
     async def check_rows(self, update: UpdateRevealed) -> Row:
-        """Return the row check of `update`, ahead of the backlog."""
+        """Return the row check of `update`, behind the backlog."""
         create_scorer, _ = await asyncio.shield(self._scorer)
-        request = await self._prepare_request(update, JobPriority.VOTE)
-        async with self._context.threads.reserve_executor(JobPriority.VOTE) as executor:
+        request = await self._prepare_request(update, JobPriority.REPEAT)
+        async with self._context.threads.reserve_executor(JobPriority.REPEAT) as executor:
             return await executor.call_with_scorer(
                 create_scorer, UpdateScorer.check_update, request
             )
@@ -178,9 +180,11 @@ class Measurer:
     async def _prepare_request(
         self, update: UpdateRevealed, priority: JobPriority
     ) -> ScoringRequest:
-        data = await self._fetch_file(update, is_high_priority=True)
+        data = await self._fetch_file(update, priority is not JobPriority.REPEAT)
         check = await self._row_checks.prepare_check(update, data, priority)
-        return ScoringRequest(update.shard, np.frombuffer(data, np.uint8), check)
+        return ScoringRequest(
+            update.shard, np.frombuffer(data, np.uint8), check, update.is_screened
+        )
 
     async def _score_update(self, update: UpdateRevealed) -> Row:
         key = hash_tagged(

@@ -111,6 +111,13 @@ class ValidatorRound:
                 self._measurer.add_update(event)
             case tasks.SumInputAnnounced():
                 self._sums.prefetch_input(event.task_id, event.input)
+            case tasks.ReplayAnnounced():
+                self._auditor.announce_replay(event.shard)
+            case tasks.AnnouncementsEnded():
+                audits = (
+                    item for item, _ in self._tasks.values() if isinstance(item, tasks.AuditTask)
+                )
+                self._auditor.end_announcements({audit.shard.seed for audit in audits})
             case tasks.TaskClosed():
                 self._sums.release_inputs(event.task_id)
                 self._cancel_task(event.task_id)

@@ -5,7 +5,6 @@ import logging
 from collections.abc import Awaitable, Callable, Collection, Iterator
 
 import numpy as np
-from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
@@ -63,11 +62,11 @@ class RowChecks:
         self, update: UpdateRevealed, data: Buffer, priority: JobPriority
     ) -> CheckInputs | None:
         """Return the inputs of the row check of the file `data`; None if it selects no row."""
+        if not update.is_screened:
+            return None
         (adapter, rules), seed = await self._fetch_inputs(), update.check_seed
         spec, shard = self._context.pool.genesis.model, update.shard
         row_gains = read_row_gains(spec, rules, shard.sequence_count, data)
-        if update.has_whole_row:  # if a row was precomputed, this selects the same one
-            rules = replace(rules, row_check_percent=100)
         if (selection := select_rows(self._opening, rules, shard, row_gains, seed)) is None:
             return None
         if seed in self._precomputations:

@@ -27,7 +27,8 @@ class JobPriority(enum.IntEnum):
     SLICE = 1
     ARRIVAL = 2  # the row gradients of a revealed update
     BASELINE = 3  # the loss at step 0, which is not needed until the mean exists
-    PRECOMPUTATION = 4
+    REPEAT = 4  # another validator's row check, for which no round waits long
+    PRECOMPUTATION = 5
 
 
 class _ReplayCancelledError(Exception):

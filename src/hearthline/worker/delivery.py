@@ -7,7 +7,6 @@ import logging
 import time
 from collections.abc import Awaitable
 
-from hearthline.client.accounts import fetch_optional
 from hearthline.client.failover import REQUEST_ERRORS, cancel_task
 from hearthline.client.models import ModelFollower
 from hearthline.client.storage_reveals import RevealUpload
@@ -16,9 +15,8 @@ from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundHeader, RoundOpening, UpdateResult, WorkerStatement
-from hearthline.protocol.scoring.baseline import compute_baseline
-from hearthline.protocol.scoring.credit import explain_zero
-from hearthline.protocol.scoring.measurements import LOSS_SCALE, Baseline, ScoringRules, ZeroReason
+from hearthline.protocol.scoring.explanations import explain_zero
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, ZeroReason
 from hearthline.timing import COORDINATOR_TIMEOUT_S, REQUEST_TIMEOUT_S
 from hearthline.worker.connection import PoolConnection
 from hearthline.worker.explanations import describe_limit, describe_reward, describe_uplink
@@ -155,16 +153,6 @@ class SubmissionSender:
             return self._opening
         return await self._coordinator.get_worker_opening(self._round_number)
 
-    async def _fetch_baseline(self, rules: ScoringRules) -> Baseline | None:
-        """Compute the round's baseline without its record, which grows with the pool."""
-        opening, samples = await self._get_opening(), []
-        for key in opening.parameters.reference_workers:
-            request = self._coordinator.get_update_result(self._round_number, key)
-            result = await fetch_optional(request)
-            if result and result.measurement and not result.has_false_row:
-                samples.append((result.measurement, result.commit.body.sequence_count))
-        return compute_baseline(self._connection.pool.genesis.model, opening, rules, samples)
-
     async def _explain_result(
         self, header: RoundHeader | None, result: UpdateResult | None, refusal: Refusal | None
     ) -> tuple[str | None, str]:
@@ -187,8 +175,6 @@ class SubmissionSender:
             detail = describe_uplink(len(self._pending.data), opening.parameters)
         else:
             rules = (await self._coordinator.get_challenge(self._round_number)).rules
-            has_limit = result.zero_reason in (ZeroReason.HARMFUL, ZeroReason.NOT_FROM_SHARD)
-            baseline = await self._fetch_baseline(rules) if has_limit else None
             count = self._commit.body.sequence_count
-            detail = describe_limit(result.zero_reason, result.measurement, rules, count, baseline)
+            detail = describe_limit(result.zero_reason, result.measurement, rules, count)
         return result.zero_reason, f"{explain_zero(result.zero_reason)} {detail}".strip()

@@ -1,14 +1,11 @@
 """The measured values and limits behind a reward."""
 
-from msgspec.structs import replace
-
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, RoundOpening, UpdateResult
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
-from hearthline.protocol.scoring.credit import compute_max_paid_divergence, compute_min_excess
+from hearthline.protocol.scoring.credit import compute_min_excess
 from hearthline.protocol.scoring.measurements import (
     LOSS_SCALE,
-    Baseline,
     Measurement,
     ScoringRules,
     ZeroReason,
@@ -54,7 +51,6 @@ def describe_limit(
     measurement: Measurement,
     rules: ScoringRules,
     sequence_count: int,
-    baseline: Baseline | None,
 ) -> str:
     """Return the value of `measurement` that `reason` refers to, beside its limit."""
     if measurement.norm == 0:
@@ -62,13 +58,10 @@ def describe_limit(
     if measurement.norm > rules.max_update_norm:
         return f"Measured norm: {measurement.norm} (maximum {rules.max_update_norm})."
     if reason is ZeroReason.HARMFUL:
-        maximum = compute_max_paid_divergence(rules, baseline)
-        value, limit = measurement.divergence / LOSS_SCALE, maximum / LOSS_SCALE
+        value, limit = measurement.divergence / LOSS_SCALE, rules.max_divergence / LOSS_SCALE
         return f"Measured divergence: {value:g} (maximum {limit:g})."
     if reason is ZeroReason.NO_GAIN:
         return f"Measured gain: {measurement.gain / LOSS_SCALE:g}."
-    if baseline and baseline.min_excess is not None:
-        rules = replace(rules, min_excess=baseline.min_excess)
     minimum = compute_min_excess(rules, measurement, sequence_count)
     if reason is ZeroReason.NOT_FROM_SHARD and minimum is not None and measurement.excess < minimum:
         value, limit = measurement.excess / LOSS_SCALE, minimum / LOSS_SCALE
