@@ -142,11 +142,11 @@ def test_procedure_is_that_of_protocol_version_2(tiny):
     config = TrainingConfig(training_batch_size=4, learning_rate=0.005)
     procedure = compute_procedure(Parameters(training=config), ScheduleState())
     trainer = ProcedureTrainer(tiny.network, procedure, adapter, tokens)
-    difference, state, _ = trainer.compute_difference(tokens[16:])
+    difference, squares, _ = trainer.compute_difference(tokens[16:])
     assert difference[::9000].tolist() == pytest.approx(
         [-0.017018, -0.0069645, -0.00095921, -0.0015505], abs=2e-6
     )
-    assert state[::9000].tolist() == pytest.approx(
+    assert np.sqrt(squares)[::9000].tolist() == pytest.approx(
         [0.0071258, 0.0061728, 0.0077604, 0.0026306], rel=1e-3
     )
 

@@ -6,6 +6,7 @@ from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from hearthline.client.assets import link_base_directory
@@ -13,6 +14,7 @@ from hearthline.model.network import Network
 from hearthline.protocol.committees.tasks import AuditTask
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.shards import Shard
+from hearthline.validator import auditor as auditor_module
 from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.threads import ModelThreads
 from tests.support.pools import create_tiny_pool
@@ -53,6 +55,11 @@ async def test_tasks_run_in_the_middle_of_a_replay_without_changing_either_resul
         threads.close()
 
 
+@pytest.fixture
+def omit_sketches(monkeypatch):
+    monkeypatch.setattr(auditor_module, "_start_sketch", lambda seed, training: training)
+
+
 class GatedAuditor(AuditRunner):
     """A replay returns its shard's `sequence_count` once `may_finish` is set."""
 
@@ -60,10 +67,13 @@ class GatedAuditor(AuditRunner):
         super().__init__(None)
         self.started_counts, self.may_finish = [], asyncio.Event()
 
+    async def fetch_sketch_seed(self, round_number):
+        return "a" * 64
+
     async def fetch_inputs(self, round_number, shard):
         return shard
 
-    async def compute_replay(self, round_number, shard):
+    async def train_shard(self, shard, rank):
         self.started_counts.append(shard.sequence_count)
         await self.may_finish.wait()
         return shard.sequence_count
@@ -79,7 +89,7 @@ class GatedAuditor(AuditRunner):
         return [answer.result() for answer in answers if not answer.cancel()]
 
 
-async def test_a_replay_continues_in_the_next_round_and_the_budget_is_flat():
+async def test_a_replay_continues_in_the_next_round_and_the_budget_is_flat(omit_sketches):
     auditor = GatedAuditor()
     assert await auditor.run_round(2, [1, 2, 3, 4]) == []
     auditor.may_finish.set()
@@ -88,7 +98,7 @@ async def test_a_replay_continues_in_the_next_round_and_the_budget_is_flat():
     assert auditor.started_counts == [1, 2, 3, 4]
 
 
-async def test_replay_that_waits_for_a_budget_blocks_no_in_round_replay():
+async def test_replay_that_waits_for_a_budget_blocks_no_in_round_replay(omit_sketches):
     auditor = GatedAuditor()
     auditor.may_finish.set()
     assert await auditor.run_round(2, [1, 2]) == [1, 2]
@@ -103,7 +113,7 @@ async def test_replay_that_waits_for_a_budget_blocks_no_in_round_replay():
     assert earlier.cancel() and in_round.result() == 3
 
 
-async def test_endless_download_of_a_lost_model_blocks_no_other_audit_and_ends():
+async def test_endless_download_of_a_lost_model_blocks_no_other_audit_and_ends(omit_sketches):
     opening, context, is_requested = open_machine().get_opening(), AsyncMock(), asyncio.Event()
     lost_model = asyncio.get_running_loop().create_future()
 
