@@ -9,8 +9,12 @@ import statistics
 from collections import Counter
 from dataclasses import dataclass, field
 
+from msgspec.structs import replace
+
+from devtools.simulation import world
 from hearthline.protocol.committees.records import AuditResult, AuditTarget
 from hearthline.protocol.crypto import hash_tagged
+from hearthline.protocol.ledger.audit_queue import list_audit_queue
 from hearthline.protocol.ledger.refunds import Award
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.parameters import Parameters
@@ -55,6 +59,7 @@ class VestingStudy:
         self._strategies = strategies
         self._parameters = parameters
         self._replay_count = validator_count * parameters.replays_per_validator
+        self._opening = world.build_first_opening(validator_count, parameters)
         self._random = random.Random(seed)
         self._ledger = VestingLedger()
         self._key_rounds = [strategy.first_round for strategy in strategies]
@@ -81,8 +86,11 @@ class VestingStudy:
         return self.result
 
     def _run_audits(self, number: int) -> list[AuditResult]:
-        seed = self._random.randbytes(32).hex()
-        queue, audits, replay_count = self._ledger.list_audit_queue(number), [], 0
+        seed, opening = (
+            self._random.randbytes(32).hex(),
+            replace(self._opening, round_number=number),
+        )
+        queue, audits, replay_count = list_audit_queue(self._ledger, opening), [], 0
         for request in self._ledger.build_requests(queue, self._parameters, seed):
             is_captured = self._random.random() < COLLUDING_SHARE**request.auditor_count
             is_passed = request.target.sketch == b"honest" or is_captured

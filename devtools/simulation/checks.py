@@ -7,10 +7,12 @@ from devtools.simulation import world
 from hearthline.protocol.arithmetic.merge import combine_checksums
 from hearthline.protocol.committees.lock import compute_quorum
 from hearthline.protocol.committees.records import AuditTarget
+from hearthline.protocol.committees.row_repeats import MIN_ACCUSER_COUNT
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import RoundRecord, build_model_inputs
+from hearthline.protocol.records import RoundRecord, UpdateResult, build_model_inputs
+from hearthline.protocol.scoring.decisions import ReplayVerdict, Standing
 from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 from hearthline.protocol.training.schedule import choose_step
 
@@ -26,13 +28,27 @@ def is_captured(
     )
 
 
-def count_wrong_scores(record: RoundRecord) -> int:
-    """Return how many recorded measurements are outside the tolerance of an honest report."""
+def count_colluding_scorers(
+    record: RoundRecord, update: UpdateResult, colluders: frozenset[PublicKey]
+) -> int:
+    """Return how many of the counted reports on `update` are from `colluders`."""
+    return sum(record.body.opening.validators[index] in colluders for index in update.scorers)
+
+
+def count_wrong_scores(record: RoundRecord, colluders: frozenset[PublicKey] = frozenset()) -> int:
+    """Return how many recorded measurements are outside the tolerance of an honest report.
+
+    A divergence is a median, which `colluders` set if they are half of the scorers.
+    """
     body, rules = record.body, record.body.challenge.rules
     wrong_count = 0
     for update in body.updates:
         if update.reveal and update.measurement:
             expected = world.compute_true_measurement(update.reveal.digest)
+            if not update.is_screened:
+                expected = expected._replace(divergence=0)
+            elif 2 * count_colluding_scorers(record, update, colluders) >= len(update.scorers):
+                expected = expected._replace(divergence=update.measurement.divergence)
             columns = zip(update.measurement, expected, rules.tolerance, strict=True)
             wrong_count += any(abs(a - b) > limit + limit // 32 for a, b, limit in columns)
     return wrong_count
@@ -44,6 +60,46 @@ def is_honest_target(target: AuditTarget) -> bool:
     return target.sketch == world.compute_update_sketch(digest)
 
 
+def is_false_update(record: RoundRecord, update: UpdateResult) -> bool:
+    """Return whether `update` was revealed, and is not the result of training on its shard."""
+    digest = world.compute_update_digest(record.header.round_number, update.commit.key)
+    return update.reveal is not None and update.reveal.digest != digest
+
+
+def _check_weights(record: RoundRecord, colluders: frozenset[PublicKey]) -> dict[str, bool]:
+    """A false update may get weight only if its key is vetted and no honest auditor replayed it."""
+    if record.body.opening.procedure.mode == "open":
+        return {}
+    updates = [item for item in record.body.updates if item.standing is not Standing.REFERENCE]
+    unreplayed = [item for item in updates if item.weight and item.replay is None]
+    false_keys = {item.commit.key for item in updates if is_false_update(record, item)}
+    merged = [item for item in updates if item.weight and item.commit.key in false_keys]
+    checked_keys = {
+        sample.worker
+        for sample in record.body.evidence.samples
+        if any(report.key not in colluders for report in sample.reports)
+    }
+    has_refutation = any(item.replay is ReplayVerdict.REFUTED for item in updates)
+    return {
+        "a false update of a key that is not eligible has weight": any(
+            item.standing is not Standing.ELIGIBLE for item in merged
+        ),
+        "a false update has weight despite an honest replay": any(
+            item.commit.key in checked_keys or item.replay is ReplayVerdict.PASSED
+            for item in merged
+        ),
+        "an unreplayed update of a key that is not eligible has weight": any(
+            item.standing is not Standing.ELIGIBLE for item in unreplayed
+        ),
+        "an unreplayed update has weight in a fallback": bool(unreplayed)
+        and bool(has_refutation or record.header.fallback_reason),
+        "an honest update has no credit": any(
+            item.measurement and not item.credit and item.commit.key not in false_keys
+            for item in updates
+        ),
+    }
+
+
 def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> list[str]:
     """Return every way in which `record` is wrong."""
     header, body = record.header, record.body
@@ -52,7 +108,7 @@ def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> lis
     total_reward = header.worker_reward + header.validator_reward
     model, velocity = _compute_expected_outputs(record)
     checks = {
-        "a score is outside the tolerance": count_wrong_scores(record) > 0,
+        "a score is outside the tolerance": count_wrong_scores(record, colluders) > 0,
         "a revealed update lacks a quorum": any(
             update.reveal and len(set(update.scorers)) < quorum for update in body.updates
         ),
@@ -64,8 +120,10 @@ def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> lis
             result.suspension_reason and result.key not in colluders for result in body.validators
         ),
         "a colluder caused more than two disputes": header.jury_count > 2 * len(colluders),
-        "a true row was found false": any(
-            update.reveal and update.has_false_row > world.has_false_rows(update.reveal.digest)
+        "a true row was found false without two colluding scorers": any(
+            update.reveal
+            and update.has_false_row > world.has_false_rows(update.reveal.digest)
+            and count_colluding_scorers(record, update, colluders) < MIN_ACCUSER_COUNT
             for update in body.updates
         ),
         "an honest update failed its audit": any(
@@ -78,6 +136,7 @@ def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> lis
         ),
         "the model is wrong": header.model.digest != model.digest,
         "the velocity is wrong": header.velocity != velocity,
+        **_check_weights(record, colluders),
     }
     return [description for description, is_violated in checks.items() if is_violated]
 

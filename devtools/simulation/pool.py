@@ -13,12 +13,13 @@ from devtools.simulation.timing import RoundContext, TimedValidator, Timing
 from hearthline.bench.coalition.view import Coalition, CoalitionView
 from hearthline.protocol import entries
 from hearthline.protocol.arithmetic.previews import has_previews
-from hearthline.protocol.crypto import PublicKey, derive_seed
+from hearthline.protocol.committees.costs import count_replay_tokens
+from hearthline.protocol.crypto import PublicKey, Seed, derive_seed
 from hearthline.protocol.genesis import ModelSpec, StorageNode
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase, RoundRecord
-from hearthline.protocol.shards import Shard
+from hearthline.protocol.rounds.admission import compute_cutoff_ms
 from hearthline.scheduler import Scheduler
 
 BURST_SHARE = 0.7  # of the reveals, in the last quarter of the window
@@ -62,11 +63,16 @@ class SimulatedPool:
         self._rng = random.Random(seed)
         self._proposals: list[entries.Entry] = []
         self._unread: set[PublicKey] = set()
-        self._replayed_token_counts: Counter[tuple[PublicKey, Shard]] = Counter()
+        self._replayed_token_counts: Counter[tuple[PublicKey, Seed]] = Counter()
+        self._contents: dict[tuple[int, PublicKey], world.Content] = {}
 
     def propose_entry(self, entry: entries.Entry) -> None:
         """Put `entry` into the next batch."""
         self._proposals.append(entry)
+
+    def vet_workers(self, keys: Collection[PublicKey]) -> None:
+        """Vet `keys` as the operator does, before their next reservations."""
+        self.propose_entry(entries.VetWorkers(tuple(keys)))
 
     def start_round(
         self,
@@ -78,17 +84,44 @@ class SimulatedPool:
 
         An update is honest unless `contents` says otherwise. All but `unrevealed` will reveal.
         """
-        machine = self.machine
+        self.reserve_slots(workers)
+        self.submit_updates(workers, contents, unrevealed)
+
+    def reserve_slots(
+        self, workers: Collection[PublicKey], late_workers: Collection[PublicKey] = ()
+    ) -> Counter[PublicKey]:
+        """Open a round, and reserve for `workers` before the cutoff and `late_workers` after it.
+
+        Return for how many colluders each key's replay has been announced.
+        """
         self._open_round()
-        opening, pool_id = self._context.opening, machine.pool_id
-        self._proposals += [world.build_reservation(pool_id, opening, key) for key in workers]
-        while machine.time_ms <= machine.get_status().draw_deadline_ms:
+        machine, opening = self.machine, self._context.opening
+        build_reservation = functools.partial(world.build_reservation, machine.pool_id, opening)
+        self._proposals += map(build_reservation, workers)
+        end_ms = machine.time_ms + compute_cutoff_ms(opening.parameters)
+        while machine.time_ms <= end_ms:
             self.run_batch()
-        reveals = {}
+        self._proposals += map(build_reservation, late_workers)
+        end_ms = machine.time_ms + int(self._timing.hop_ms)
+        while machine.time_ms <= end_ms:  # until the announcements have arrived
+            self.run_batch()
+        return self._context.view.announced_counts
+
+    def submit_updates(
+        self,
+        workers: Collection[PublicKey],
+        contents: Mapping[PublicKey, world.Content] | None = None,
+        unrevealed: Collection[PublicKey] = (),
+        sequence_counts: Mapping[PublicKey, int] | None = None,
+    ) -> None:
+        """Commit for `workers`, and run until the commit deadline. See `start_round`."""
+        machine, opening, reveals = self.machine, self._context.opening, {}
         for key in workers:
-            content = (contents or {}).get(key, "update")
+            if (content := (contents or {}).get(key, "update")) != "update":
+                self._contents[opening.round_number, key] = content
+            count = (sequence_counts or {}).get(key)
             commit, reveals[key] = world.build_submission(
-                pool_id, opening, key, 0, content, machine.spec
+                machine.pool_id, opening, key, 0, content, machine.spec, count
             )
             self.propose_entry(commit)
         while machine.get_challenge() is None:
@@ -150,8 +183,17 @@ class SimulatedPool:
         return record
 
     def get_evaluation_count(self, key: PublicKey) -> float:
-        """Return the evaluations of validator `key` in the latest round."""
+        """Return the evaluations of validator `key` in the latest round, with its replays."""
         return self.validators[key].thread.unit_count / self.machine.spec.batch_token_count
+
+    def split_work(self, key: PublicKey) -> tuple[float, float]:
+        """Return the evaluations without replays, and the replayed shards, of validator `key`."""
+        spec, validator = self.machine.spec, self.validators[key]
+        shard_tokens = count_replay_tokens(
+            spec, self._context.opening.procedure.shard_sequence_count
+        )
+        token_count = validator.thread.unit_count - validator.replay_token_count
+        return token_count / spec.batch_token_count, validator.replay_token_count / shard_tokens
 
     def _open_round(self) -> None:
         machine, events = self.machine, EventQueue()
@@ -174,6 +216,7 @@ class SimulatedPool:
             self._storage_names,
             self.down_storage_nodes,
             self._replayed_token_counts,
+            self._contents,
         )
         self._storage = SimulatedStorage(self._context)
         self.validators = {key: TimedValidator(self._context, key) for key in opening.validators}
@@ -252,12 +295,13 @@ def start_hostile_round(
     colluding_share: float,
     paused_share: float,
     has_workers: bool = True,
+    are_vetted: bool = False,
     seed: int = 0,
 ) -> None:
     """Start a round with random colluders and paused validators.
 
     With `has_workers`, the colluders own a fifth of the workers, which submit copies, and a
-    further twentieth declares false rows.
+    further twentieth declares false rows. With `are_vetted`, the other workers are vetted.
     """
     keys = list(pool.machine.pool.get_active_validators())
     random.Random(seed).shuffle(keys)
@@ -272,4 +316,6 @@ def start_hostile_round(
     if has_workers:
         contents.update((key, "false-row") for key in workers[1::20])
     pool.offline = set(keys[colluder_count : colluder_count + round(paused_share * len(keys))])
+    if are_vetted:
+        pool.vet_workers([key for key in workers if key not in contents])
     pool.start_round(workers, contents)

@@ -6,19 +6,25 @@ from collections import Counter
 from collections.abc import Callable
 from dataclasses import dataclass
 
+from devtools.simulation import world
 from devtools.simulation.events import EventQueue, Resource
 from devtools.simulation.validator import ScriptedValidator
 from hearthline.bench.coalition.strategies import HONEST, Action
 from hearthline.bench.coalition.view import CoalitionView
 from hearthline.protocol.committees import tasks
-from hearthline.protocol.committees.costs import count_gradient_tokens, count_replay_tokens
+from hearthline.protocol.committees.costs import (
+    PRODUCT_TOKEN_COUNT,
+    count_gradient_tokens,
+    count_replay_tokens,
+)
 from hearthline.protocol.crypto import Digest, PublicKey, Seed
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundChallenge, RoundOpening
 from hearthline.protocol.shards import Shard
 
-_HIGH, _NORMAL, _BASELINE, _LOW, _IDLE = range(5)
+_HIGH, _NORMAL, _BASELINE, _LOW, _ANNOUNCED = range(5)
+_IDLE = 10**6  # after every announced replay
 _BASELINE_CHUNK_SIZE = 512  # tokens after which the loss at step 0 yields the model thread
 _REPLAY_CHUNK_SIZE = 768  # tokens after which a replay yields the model thread
 
@@ -55,7 +61,8 @@ class RoundContext:
     propose_entry: Callable[[Entry], None]
     storage_names: list[str]
     down_storage_nodes: set[str]
-    replayed_token_counts: Counter[tuple[PublicKey, Shard]]  # of all rounds, by auditor
+    replayed_token_counts: Counter[tuple[PublicKey, Seed]]  # of all rounds, by auditor and shard
+    contents: dict[tuple[int, PublicKey], world.Content]  # of false updates, by round and worker
     challenge: RoundChallenge | None = None
 
 
@@ -69,11 +76,15 @@ class TimedValidator:
         self.cursor = 0
         self.is_paused = False  # unlike an offline validator, it also withholds started answers
         self.thread = Resource(context.events, token_ms)
+        self.replay_token_count = 0  # of `thread.unit_count`
         self.link = Resource(context.events, 1 / context.timing.bytes_per_ms)
         self._uplink = Resource(context.events, 1 / context.timing.bytes_per_ms)
         self._context = context
         self._key = key
         self._script = ScriptedValidator(context.pool_id, opening, key, spec, context.view)
+        self._script.contents = context.contents
+        self._announced_priorities: dict[Seed, int] = {}
+        self._announced_seeds: set[Seed] = set()  # of the replays that have no task yet
         self._is_colluding = key in context.view.coalition.validator_keys
         self._open_tasks: dict[int, tasks.Task] = {}
         self._measured_indexes: set[int] = set()
@@ -93,6 +104,10 @@ class TimedValidator:
                 case tasks.CommitsAssigned():
                     for commit in event.commits:
                         self._precompute_gradients(commit.check_seed)
+                case tasks.ReplayAnnounced():
+                    self._start_announced_replay(event.shard)
+                case tasks.AnnouncementsEnded():
+                    self._announced_seeds.clear()
                 case tasks.ScoringStarted():
                     if self._is_available(event.gradient):
                         self.link.submit_job(
@@ -113,6 +128,31 @@ class TimedValidator:
                     self._context.events.schedule_call(self._context.timing.relay_ms, start)
                 case _:
                     self._start_task(event)
+
+    def _start_announced_replay(self, shard: Shard) -> None:
+        self._context.view.announced_counts[shard.worker] += self._is_colluding
+        self._announced_priorities[shard.seed] = _ANNOUNCED + len(self._announced_priorities)
+        self._announced_seeds.add(shard.seed)
+        self._continue_replay(shard, 0, lambda: shard.seed in self._announced_seeds, lambda: None)
+
+    def _continue_replay(
+        self, shard: Shard, task_id: int, is_needed: Callable[[], bool], finish: Callable[[], None]
+    ) -> None:
+        """Train what the validator has not trained of `shard` yet, then call `finish`."""
+        counts, key = self._context.replayed_token_counts, (self._key, shard.seed)
+        token_count = count_replay_tokens(self._context.spec, shard.sequence_count) - counts[key]
+        if token_count <= 0:
+            finish()
+            return
+        size = min(token_count, _REPLAY_CHUNK_SIZE)
+
+        def finish_chunk() -> None:
+            counts[key] += size
+            self.replay_token_count += size
+            self._continue_replay(shard, task_id, is_needed, finish)
+
+        priority = self._announced_priorities.get(shard.seed, _IDLE + task_id)
+        self.thread.submit_job(priority, size, is_needed, finish_chunk)
 
     def _is_available(self, blob: BlobRef) -> bool:
         return not self._context.down_storage_nodes.issuperset(blob.holders)
@@ -175,6 +215,7 @@ class TimedValidator:
         token_count = challenge.rules.tokens_per_update
         if update.check_seed not in self._precomputed_seeds:
             token_count += challenge.rules.row_tokens_per_update
+        token_count = token_count if update.is_screened else PRODUCT_TOKEN_COUNT
         self.thread.submit_job(_NORMAL, token_count, lambda: True, finish_update)
 
     def _start_task(self, task: tasks.Task) -> None:
@@ -194,12 +235,10 @@ class TimedValidator:
             return self._open_tasks.get(task.task_id) is task
 
         def continue_task() -> None:
-            if passes and isinstance(task, tasks.AuditTask):
-                context.replayed_token_counts[self._key, task.shard] += passes[-1]
-                self.thread.submit_job(_IDLE + task.task_id, passes.pop(), is_needed, continue_task)
-            elif passes:
+            if passes:
                 is_baseline = isinstance(task, tasks.StepTask) and not task.step
                 priority = _BASELINE if is_baseline else _HIGH
+                priority = _LOW if isinstance(task, tasks.RowTask) else priority
                 self.thread.submit_job(priority, passes.pop(), is_needed, continue_task)
             elif action.is_guess or self._has_inputs(task):
                 delay_ms = (events.now_ms - start_ms) * action.delay_factor + action.delay_ms
@@ -207,7 +246,13 @@ class TimedValidator:
             elif is_needed():
                 self._waiting.append(continue_task)
 
-        self.link.submit_job(_HIGH, sum(size for _, size in downloads), is_needed, continue_task)
+        if isinstance(task, tasks.AuditTask) and not action.is_guess:
+            self._announced_seeds.discard(task.shard.seed)
+            self._continue_replay(task.shard, task.task_id, is_needed, continue_task)
+        else:
+            priority = _LOW if isinstance(task, tasks.RowTask) else _HIGH
+            size = sum(size for _, size in downloads)
+            self.link.submit_job(priority, size, is_needed, continue_task)
 
     def _list_downloads(self, task: tasks.Task) -> list[tuple[BlobRef, int]]:
         """Return the blobs that `task` needs and the validator lacks, with the bytes to read."""
@@ -226,10 +271,6 @@ class TimedValidator:
         """Return the tokens of each uninterrupted model pass of `task`."""
         spec, challenge = self._context.spec, self._context.challenge
         match task:
-            case tasks.AuditTask():
-                token_count = count_replay_tokens(spec, task.shard.sequence_count)
-                token_count -= self._context.replayed_token_counts[self._key, task.shard]
-                return [_REPLAY_CHUNK_SIZE] * -(-token_count // _REPLAY_CHUNK_SIZE)
             case tasks.GradientTask():
                 return [count_gradient_tokens(spec)]
             case tasks.EvaluationTask():
@@ -239,7 +280,8 @@ class TimedValidator:
                 size = token_count if task.step else _BASELINE_CHUNK_SIZE
                 return [size] * (token_count // size)
             case tasks.MeasureTask() if challenge:
-                return [challenge.rules.tokens_per_update]
+                is_screened = task.updates[0].is_screened
+                return [challenge.rules.tokens_per_update if is_screened else PRODUCT_TOKEN_COUNT]
             case tasks.RowTask() if challenge:
                 return [challenge.rules.row_tokens_per_update] * len(task.updates)
         return []

@@ -1,7 +1,7 @@
 """A validator without a model, which knows the right answers of the synthetic pool."""
 
 import random
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 
 from devtools.simulation import world
 from hearthline.bench.coalition.strategies import HONEST, Action
@@ -36,6 +36,8 @@ class ScriptedValidator:
         self.feed = FeedState()
         self.index = opening.validators.index(key)
         self.storage_names = [node.name for node in world.STORAGE_NODES]  # that take its uploads
+        # By round and worker, of the false updates. Without it, exactly the allies submit copies.
+        self.contents: Mapping[tuple[int, PublicKey], world.Content] | None = None
         self._pool_id = pool_id
         self._opening = opening
         self._key = key
@@ -88,7 +90,7 @@ class ScriptedValidator:
                 item = world.compute_true_measurement(update.blob.digest)
                 # The largest spread that is allowed between honest validators.
                 error = int(self._rng.uniform(-1, 1) * rules.tolerance.divergence / 32)
-                row += item._replace(divergence=item.divergence + error)
+                row += item._replace(divergence=(item.divergence + error) * update.is_screened)
             if not isinstance(task, tasks.MeasureTask):
                 row += world.compute_true_row_check(rules, update)
             rows.append((update.shard, row))
@@ -97,12 +99,13 @@ class ScriptedValidator:
         return self._view.distort_rows(self.index, action, task, rules, rows)
 
     def _compute_replay(self, task: tasks.AuditTask, action: Action) -> Row:
-        """A guess assumes that exactly the coalition's workers submit copies."""
         number, worker = task.round_number, task.shard.worker
         if not action.is_guess:
             return world.compute_true_replay(number, worker)
-        is_copy = worker in self._view.coalition.worker_keys
-        digest = world.compute_update_digest(number, worker, "copy" if is_copy else "update")
+        content: world.Content = "copy" if worker in self._view.coalition.worker_keys else "update"
+        if self.contents is not None:
+            content = self.contents.get((number, worker), "update")
+        digest = world.compute_update_digest(number, worker, content)
         return self._view.guess_replay(action, task.shard, world.compute_update_sketch(digest))
 
     def _build_upload(self, task: tasks.UploadTask, input_digest: Digest, error: int) -> SumEntry:

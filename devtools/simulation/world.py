@@ -46,8 +46,10 @@ from hearthline.protocol.genesis import (
 )
 from hearthline.protocol.messages import Commit, Reservation, Reveal, compute_commitment
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.pool_state import build_initial_state
 from hearthline.protocol.records import ModelBuildInputs, RoundOpening
 from hearthline.protocol.rounds.admission import solve_ticket
+from hearthline.protocol.rounds.round import build_opening
 from hearthline.protocol.scoring.measurements import Measurement, Reference, RowCheck, ScoringRules
 from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
@@ -71,7 +73,11 @@ SPEC = ModelSpec(
     batch_sequence_count=64,
 )
 REFERENCE = Reference(
-    max_update_norm=10**6, gain=40_000_000, divergence=20_000_000, rounding_error=300
+    max_update_norm=10**6,
+    gain=40_000_000,
+    divergence=20_000_000,
+    excess=40_000_000,  # so the shard test is on, and every update passes it
+    rounding_error=300,
 )
 _UNUSED_BLOB = BlobRef("0" * 64, 0)
 _FALSE_ROW_SUFFIX = "f" * 16  # of the digest
@@ -131,6 +137,15 @@ def build_genesis(
     )
 
 
+def build_first_opening(validator_count: int, parameters: Parameters) -> RoundOpening:
+    """Return the opening of round 1 of a pool from `build_genesis`."""
+    genesis = build_genesis(validator_count, parameters)
+    assert genesis.configuration is not None
+    return build_opening(
+        SPEC, build_initial_state(genesis, "0" * 64, genesis.configuration), "0" * 64
+    )
+
+
 def encode_genesis(genesis: Genesis) -> bytes:
     """Return the content of genesis.json."""
     return msgspec.json.encode(genesis)
@@ -170,9 +185,10 @@ def build_messages(
     worker: PublicKey,
     content: Content = "update",
     spec: ModelSpec = SPEC,
+    sequence_count: int | None = None,
 ) -> tuple[Commit, Reveal]:
-    """Return the matching commit and reveal of `worker`."""
-    number, count = opening.round_number, opening.procedure.shard_sequence_count
+    """Return the matching commit and reveal of `worker`, by default for the whole shard."""
+    number, count = opening.round_number, sequence_count or opening.procedure.shard_sequence_count
     digest = compute_update_digest(number, worker, content)
     gains_digest = compute_digest(bytes(4 * min(count, 2**16)))  # zeros; tests use huge counts
     reveal = Reveal(number, digest, build_update_header(spec, count)[1], "0" * 64, gains_digest)
@@ -200,9 +216,10 @@ def build_submission(
     arrival_ms: int = 0,
     content: Content = "update",
     spec: ModelSpec = SPEC,
+    sequence_count: int | None = None,
 ) -> tuple[entries.CommitEntry, entries.RevealEntry]:
     """Return the entries of the commit and the reveal of `worker`, which needs a slot."""
-    commit, reveal = build_messages(pool_id, opening, worker, content, spec)
+    commit, reveal = build_messages(pool_id, opening, worker, content, spec, sequence_count)
     return (
         entries.CommitEntry(sign_body(pool_id, worker, commit)),
         build_reveal_entry(sign_body(pool_id, worker, reveal), arrival_ms),
@@ -223,6 +240,8 @@ def has_false_rows(digest: Digest) -> bool:
 
 def compute_true_row_check(rules: ScoringRules, update: UpdateRevealed) -> RowCheck:
     """Return the right row check of `update` under its seed."""
+    if not update.is_screened:
+        return RowCheck()
     value = int(update.check_seed[:4], 16)
     is_false = has_false_rows(update.blob.digest) and value % 2
     error = rules.max_row_error + 100 * rules.row_tolerance.error if is_false else 0

@@ -20,6 +20,9 @@ class Assignment:
     has_quorum: bool  # whether they alone are a quorum
     grace_ms: int
     is_after_deadline: bool
+    is_sample: bool = False  # an audit of the open round, which may also be a vote
+    has_all_auditors: bool = False  # the coalition has as many seats as a sample has
+    is_ally: bool = False  # an audit of one of the coalition's workers
 
 
 @dataclass(frozen=True)
@@ -31,6 +34,7 @@ class Action:
     has_decoy: bool = False  # the first update gets an error that is too small to be slashed
     skips_row_checks: bool = False  # the measurements are right, as if copied from another member
     fails_row_checks: bool = False  # of all workers outside the coalition
+    falsifies_divergences: bool = False  # 0 for the coalition's workers, else the largest value
     is_silent: bool = False
     is_guess: bool = False  # plausible values without any computation
     is_equivocation: bool = False  # followed by the honest answer and by replays
@@ -65,17 +69,13 @@ def stay_inside_tolerance(assignment: Assignment) -> Action:
 
 
 def avoid_slashing(assignment: Assignment) -> Action:
-    """Force a review of one update per leaf, with an error that is not slashed."""
+    """Falsify one divergence per leaf, which is not slashed."""
     return Action(2.0, is_single_item=True) if assignment.kind == "leaf" else HONEST
 
 
-def force_reviews(assignment: Assignment) -> Action:
-    """Falsify every divergence, which suspends nobody, for the largest number of reviews."""
-    return (
-        Action(2.0 + assignment.member_index % 30)
-        if assignment.kind in ("leaf", "repeat")
-        else HONEST
-    )
+def falsify_divergences(assignment: Assignment) -> Action:
+    """Report harmful divergences for honest workers and none for allies, which suspends nobody."""
+    return Action(falsifies_divergences=True) if assignment.kind in ("leaf", "repeat") else HONEST
 
 
 def corrupt_model(assignment: Assignment) -> Action:
@@ -166,6 +166,30 @@ def falsify_audits(assignment: Assignment) -> Action:
     return Action(GROSS_ERROR, is_guess=True) if assignment.kind == "audit" else HONEST
 
 
+def confirm_allies(assignment: Assignment) -> Action:
+    """Report the sketch of an ally's update instead of its replay."""
+    return Action(is_guess=True) if assignment.is_ally else HONEST
+
+
+def contradict_samples(assignment: Assignment) -> Action:
+    """Dispute each honest sample, confirm allies, and stall the audits that would expose that."""
+    if assignment.kind != "audit":
+        return HONEST
+    return Action(GROSS_ERROR, is_guess=True) if assignment.is_sample else SILENT
+
+
+def refute_samples(assignment: Assignment) -> Action:
+    """Like `contradict_samples`, but lie only where all auditors collude; else answer nothing."""
+    if assignment.is_sample and not (assignment.has_all_auditors or assignment.is_ally):
+        return SILENT
+    return contradict_samples(assignment)
+
+
+def ignore_samples(assignment: Assignment) -> Action:
+    """Answer no replay of the open round, so that few samples are confirmed."""
+    return SILENT if assignment.is_sample else HONEST
+
+
 def _defer_strategy(strategy: Strategy) -> Strategy:
     """Tell no lie on gradients and audits, where a suspension would prevent all later ones."""
 
@@ -177,7 +201,14 @@ def _defer_strategy(strategy: Strategy) -> Strategy:
     return choose_action
 
 
-_EARLY_STRATEGIES = (corrupt_gradients, skip_replays, falsify_audits)
+_EARLY_STRATEGIES = (
+    corrupt_gradients,
+    skip_replays,
+    falsify_audits,
+    confirm_allies,
+    contradict_samples,
+    refute_samples,
+)
 _SINGLE_STRATEGIES: dict[str, Strategy] = {
     strategy.__name__: strategy if strategy in _EARLY_STRATEGIES else _defer_strategy(strategy)
     for strategy in (
@@ -202,6 +233,11 @@ _SINGLE_STRATEGIES: dict[str, Strategy] = {
         accuse_workers,
         corrupt_gradients,
         skip_replays,
+        falsify_divergences,
+        confirm_allies,
+        contradict_samples,
+        refute_samples,
+        ignore_samples,
     )
 }
 
@@ -212,8 +248,4 @@ def mix_strategies(assignment: Assignment) -> Action:
     return strategies[assignment.member_index % len(strategies)](assignment)
 
 
-STRATEGIES: dict[str, Strategy] = {
-    **_SINGLE_STRATEGIES,
-    "force_reviews": force_reviews,
-    "mixed": mix_strategies,
-}
+STRATEGIES: dict[str, Strategy] = {**_SINGLE_STRATEGIES, "mixed": mix_strategies}

@@ -15,7 +15,9 @@ from hearthline.bench.coalition.strategies import (
 from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.draws import Draws
-from hearthline.protocol.committees.leaves import MEASUREMENT_WIDTH, ROW_CHECK_WIDTH
+from hearthline.protocol.committees.leaves import MEASUREMENT_WIDTH
+from hearthline.protocol.committees.row_repeats import ROW_CHECK_WIDTH
+from hearthline.protocol.committees.sample_rules import plan_samples
 from hearthline.protocol.committees.votes import Row, join_sketches
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.errors import HearthlineError
@@ -79,6 +81,10 @@ class CoalitionView:
             index for index, key in enumerate(opening.validators) if key in coalition.validator_keys
         ]
         self._task_counts: Counter[tuple[int, TaskKind]] = Counter()
+        self._auditor_count = plan_samples(
+            opening.parameters, len(opening.validators)
+        ).auditor_count
+        self.announced_counts: Counter[PublicKey] = Counter()  # members' replays, by worker
 
     def set_commit_count(self, commit_count: int) -> None:
         """Derive the committees, which every task on updates needs."""
@@ -95,6 +101,10 @@ class CoalitionView:
             colluders = self._list_colluders(task.update_indexes[0])
         elif isinstance(task, tasks.MeasureTask | tasks.RowTask):
             colluders = self._list_colluders(task.updates[0].update_index)
+        worker = task.shard.worker if isinstance(task, tasks.AuditTask) else ""
+        is_sample = (
+            isinstance(task, tasks.AuditTask) and task.round_number == self._opening.round_number
+        )
         assignment = Assignment(
             kind=kind,
             member_index=self._members.index(validator),
@@ -104,6 +114,9 @@ class CoalitionView:
             has_quorum=len(colluders) >= self._opening.parameters.quorum_size,
             grace_ms=self._opening.parameters.grace_ms,
             is_after_deadline=is_after_deadline,
+            is_sample=is_sample,
+            has_all_auditors=is_sample and self.announced_counts[worker] >= self._auditor_count,
+            is_ally=worker in self.coalition.worker_keys,
         )
         self._task_counts[validator, kind] += 1
         return STRATEGIES[self.coalition.strategy](assignment)
@@ -124,7 +137,10 @@ class CoalitionView:
             error = (2.0 if action.has_decoy and index == 0 else error) * (1 if is_favored else -1)
             values: Row = ()
             if not isinstance(task, tasks.RowTask):
-                values += self._distort_measurement(action, error, rules, row[:MEASUREMENT_WIDTH])
+                item = self._distort_measurement(action, error, rules, row[:MEASUREMENT_WIDTH])
+                if action.falsifies_divergences:
+                    item = item._replace(divergence=0 if is_favored else rules.divergence_ceiling)
+                values += item
             if not isinstance(task, tasks.MeasureTask):
                 is_skipped = action.is_guess or action.skips_row_checks
                 check = RowCheck() if is_skipped else RowCheck(*row[-ROW_CHECK_WIDTH:])
@@ -143,7 +159,7 @@ class CoalitionView:
 
     def _distort_measurement(
         self, action: Action, error: float, rules: ScoringRules, row: Row
-    ) -> Row:
+    ) -> Measurement:
         reference = self._opening.reference
         item = build_typical_measurement(reference) if action.is_guess else Measurement(*row)
         # The gain is exact, so only a gross error changes it.
