@@ -1,0 +1,28 @@
+# Floating-point reports that cannot delay a round
+
+## The problem
+
+A divergence or a row check cannot cost stake, because crafted weights amplify rounding errors. But a conflict about one kept its leaf from
+locking until a review or a dispute had ended. So colluders delayed every round for free: from 3.5 to 8.8 s in a simulation
+([K26](bugs/k26-false-reports-cost-no-stake.md)).
+
+## The rule
+
+Screening no longer changes a weight, so nothing needs it before finality. A divergence is the committee's median. A failed row check is
+repeated at low priority while the sums and the step votes run, and the round waits at most 500 ms after its last score.
+
+## What a failed check counts for without its repetition
+
+Each member checks other rows. `false-declaration` got past four members in 3% of its attempts, so one member finds it with probability 0.58.
+The shares are calculated for seven members, of whom 15% collude.
+
+| A row is false if | Such lies pass | Colluders flag honest updates |
+|---|---|---|
+| Any member's check fails | 0.2% | 68% |
+| Most members' checks fail, and nothing is repeated | 33% | 1.2% |
+| Two members' checks fail (chosen) | 2.5% | 28%; 7% once the first accusation is repeated |
+
+A wrongly flagged update only waits for an audit, and a lie that passes takes a place in the queue. A false accusation also opens a dispute,
+which no round waits for. If it ends in time, the accuser loses the round's pay, and all its accusations are void.
+
+Dropping the repetitions altogether would have deleted the most code. We kept them because a third of nearly free copies would have entered the audit queue.
