@@ -1,6 +1,6 @@
 """Checks of a round's public record that need no update bytes. Each yields its problems."""
 
-from collections.abc import Iterator
+from collections.abc import Container, Iterator
 
 import msgspec
 from msgspec import Raw
@@ -17,15 +17,16 @@ from hearthline.compat.v4.transfer_checks import compare_values
 from hearthline.operations.transfer_checks import (
     PendingAmounts,
     find_transfer_problems,
-    recompute_rewards,
+    recompute_worker_rewards,
 )
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.committees.penalties import check_penalties
-from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
+from hearthline.protocol.crypto import Digest, PublicKey, hash_tagged, is_signature_valid
 from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id, decode_genesis
 from hearthline.protocol.messages import HeaderStatement, compute_commitment
 from hearthline.protocol.records import (
     Phase,
+    RoundBody,
     RoundRecord,
     UpdateResult,
     compute_body_digest,
@@ -33,12 +34,18 @@ from hearthline.protocol.records import (
     derive_challenge_seed,
     is_header_signed,
 )
+from hearthline.protocol.rounds.screening import select_screened_indexes
 from hearthline.protocol.rounds.windows import compute_deadlines
-from hearthline.protocol.scoring.baseline import compute_recorded_baseline
 from hearthline.protocol.scoring.credit import Credit, compute_credit
-from hearthline.protocol.scoring.measurements import Baseline, Reference, ZeroReason
+from hearthline.protocol.scoring.decisions import Standing
+from hearthline.protocol.scoring.measurements import Reference, ZeroReason
 from hearthline.protocol.scoring.reference import compute_next_reference
-from hearthline.protocol.scoring.rules import compute_capacity, compute_rules
+from hearthline.protocol.scoring.rewards import compute_validator_rewards
+from hearthline.protocol.scoring.rules import (
+    compute_newcomer_capacity,
+    compute_rules,
+    compute_vetted_quota,
+)
 from hearthline.protocol.training.procedure import ScheduleState
 from hearthline.protocol.training.schedule import advance_schedule, choose_step, compute_procedure
 from hearthline.protocol.version import PROTOCOL_VERSION
@@ -112,8 +119,9 @@ def find_stored_problems(
     inherited = _compute_inheritance(genesis_json, previous)
     yield from _check_inheritance(genesis, record, previous.view if previous else None, inherited)
     yield from _check_opening(genesis.model, record)
+    yield from _check_slots(genesis.model, body)
     yield from _check_deadlines(record, previous.view if previous else None)
-    yield from _check_updates(pool_id, genesis.model, record)
+    yield from _check_updates(pool_id, record)
     yield from _check_rewards(record)
     yield from _check_totals(record)
     yield from _check_step(record)
@@ -182,18 +190,52 @@ def _check_opening(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
         yield f"it has {validator_count} validators, but quorum_size is {parameters.quorum_size}"
     if opening.procedure != compute_procedure(parameters, opening.schedule):
         yield "the training procedure does not follow from the parameters and the schedule"
-    if body.challenge.rules != compute_rules(spec, opening, len(body.updates)):
+    screened_count = sum(update.is_screened for update in body.updates)
+    if body.challenge.rules != compute_rules(spec, opening, screened_count):
         yield "the scoring rules do not follow from the opening"
-    capacity = opening.capacity and compute_capacity(spec, parameters, validator_count)
-    yield from compare_values("capacity", opening.capacity, capacity)
-    if len(body.updates) > capacity:
-        yield f"it has {len(body.updates)} commitments, but its capacity is {capacity}"
     if opening.reward_budget > parameters.round_reward:
         yield f"reward_budget is {opening.reward_budget}, more than round_reward"
     if header.reveal_count and header.abandon_reason is None:
         count = len(body.score_batches) + (body.step_batch is not None)
         expected_count = body.challenge.rules.gradient_batch_count + 1
         yield from compare_values("the number of held-out batches", count, expected_count)
+
+
+def _check_slots(spec: ModelSpec, body: RoundBody) -> Iterator[str]:
+    """Check the capacities, the standings and the screening, as far as one round shows them."""
+    opening, standings = body.opening, body.list_standings()
+    parameters, validator_count = opening.parameters, len(opening.validators)
+    capacity = opening.capacity and parameters.max_workers
+    newcomer_capacity = min(capacity, compute_newcomer_capacity(spec, parameters, validator_count))
+    yield from compare_values("capacity", opening.capacity, capacity)
+    yield from compare_values("newcomer_capacity", opening.newcomer_capacity, newcomer_capacity)
+    if len(standings) < len(body.updates) + len(body.idle_slots):
+        yield "a worker key has more than one commitment or slot"
+    if len(standings) > capacity:
+        yield f"it has {len(standings)} slots, but its capacity is {capacity}"
+    if (count := sum(not item.is_vetted for item in standings.values())) > newcomer_capacity:
+        yield f"it has {count} unvetted keys, but its newcomer_capacity is {newcomer_capacity}"
+    reference_keys = set(parameters.reference_workers)
+    for key, standing in standings.items():
+        if (standing is Standing.REFERENCE) != (key in reference_keys):
+            yield f"the standing of {key} is {standing}, which contradicts reference_workers"
+    # Only the earlier rounds show which keys are flagged, and any screened one may be.
+    yield from find_screening_problems(
+        spec, body, {update.commit.key for update in body.updates if update.is_screened}
+    )
+
+
+def find_screening_problems(
+    spec: ModelSpec, body: RoundBody, flagged_keys: Container[PublicKey]
+) -> Iterator[str]:
+    """Check that the screened updates are those that the seed and `flagged_keys` select."""
+    opening, updates = body.opening, body.updates
+    keys, standings = [item.commit.key for item in updates], [item.standing for item in updates]
+    quota = compute_vetted_quota(spec, opening.parameters, len(opening.validators))
+    expected = select_screened_indexes(body.seed, keys, standings, flagged_keys, quota)
+    for index, update in enumerate(updates):
+        name = f"update {index}: is_screened"
+        yield from compare_values(name, update.is_screened, index in expected)
 
 
 def _check_deadlines(record: RoundRecord, previous: RoundRecord | None) -> Iterator[str]:
@@ -224,27 +266,11 @@ def _check_deadlines(record: RoundRecord, previous: RoundRecord | None) -> Itera
             yield f"it opened at {opened_ms} ms, before the previous round's deadline, {end_ms}"
 
 
-def _check_updates(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
-    body = record.body
-    if len({update.commit.key for update in body.updates}) < len(body.updates):
-        yield "a worker key has more than one commitment"
-    audit_outcomes = {
-        audit.target.shard.worker: audit.is_passed
-        for audit in body.audits
-        if audit.target.round_number == record.header.round_number
-    }
-    baseline = compute_recorded_baseline(spec, body)
-    equal_indexes = dict(body.evidence.duplicates)
-    revealed_indexes = {index for index, update in enumerate(body.updates) if update.reveal}
-    for pair in equal_indexes.items():
-        if len(revealed_indexes.intersection(pair)) < 2:
-            yield f"the duplicates {pair} are not two revealed updates"
-            return
-    for index, update in enumerate(body.updates):
-        is_audit_passed = audit_outcomes.get(update.commit.key)
+def _check_updates(pool_id: Digest, record: RoundRecord) -> Iterator[str]:
+    for index, update in enumerate(record.body.updates):
         for problem in (
             *_check_submission(pool_id, record, update),
-            *_check_credit(record, baseline, index, is_audit_passed, equal_indexes.get(index)),
+            *_check_credit(record, update),
         ):
             yield f"update {index}: {problem}"
 
@@ -266,15 +292,7 @@ def _check_submission(pool_id: Digest, record: RoundRecord, update: UpdateResult
         yield f"the reveal arrived at {update.arrival_ms} ms, but the deadline was {deadline_ms}"
 
 
-def _check_credit(
-    record: RoundRecord,
-    baseline: Baseline | None,
-    index: int,
-    is_audit_passed: bool | None,
-    equal_index: int | None,
-) -> Iterator[str]:
-    updates = record.body.updates
-    update = updates[index]
+def _check_credit(record: RoundRecord, update: UpdateResult) -> Iterator[str]:
     expected = Credit(ZeroReason.NOT_REVEALED)
     if record.header.abandon_reason is not None:
         expected = Credit(ZeroReason.ROUND_ABANDONED)
@@ -286,14 +304,10 @@ def _check_credit(
             update.measurement,
             update.commit.body.sequence_count,
             has_false_row=update.has_false_row,
-            has_failed_audit=is_audit_passed is False,
-            is_audited=is_audit_passed is True,
-            baseline=baseline,
+            standing=update.standing,
+            verdict=update.replay,
+            is_certified=record.header.fallback_reason is None,
         )
-    if equal_index is not None and record.header.abandon_reason is None:
-        if (updates[equal_index].weight, -equal_index) < (expected.weight, -index):
-            yield f"the equal update {equal_index} has neither more weight nor an earlier commit"
-        expected = expected._replace(weight=0)
     for name, value in expected._asdict().items():
         yield from compare_values(name, getattr(update, name), value)
 
@@ -309,12 +323,17 @@ def _check_rewards(record: RoundRecord) -> Iterator[str]:
         or any(result.reward or result.slashed for result in body.validators)
     ):
         yield "a key is audited, paid or slashed, although the round was abandoned"
-    rewards = recompute_rewards(body)
-    for index, (update, reward) in enumerate(zip(body.updates, rewards.workers, strict=True)):
+    workers = recompute_worker_rewards(body)
+    rows = zip(body.updates, workers.pending, workers.deferred, strict=True)
+    for index, (update, reward, deferred) in enumerate(rows):
         yield from compare_values(f"update {index}: reward", update.reward, reward)
+        name = f"update {index}: deferred_reward"
+        yield from compare_values(name, update.deferred_reward, deferred)
+    pay_units = [0 if result.suspension_reason else result.pay_units for result in body.validators]
+    rewards = compute_validator_rewards(body.opening, body.challenge.rules, pay_units)
     # A record does not hold the stakes, but a validator is drawn only with the minimum.
     min_slashed = parameters.minimum_stake * parameters.slash_percent // 100
-    for result, reward in zip(body.validators, rewards.validators, strict=True):
+    for result, reward in zip(body.validators, rewards, strict=True):
         yield from compare_values(f"validator {result.key}: reward", result.reward, reward)
         if result.slashed and not (result.is_slashable and result.suspension_reason):
             yield f"validator {result.key} is slashed without a slashable error"
@@ -328,6 +347,10 @@ def _check_totals(record: RoundRecord) -> Iterator[str]:
         "commit_count": len(body.updates),
         "reveal_count": sum(update.reveal is not None for update in body.updates),
         "accepted_count": sum(update.weight > 0 for update in body.updates),
+        "paid_count": sum(update.reward > 0 for update in body.updates),
+        "deferred_count": sum(update.deferral_reason is not None for update in body.updates),
+        "deferred_amount": sum(update.deferred_reward for update in body.updates),
+        "released_amount": sum(transfer.released for transfer in body.transfers),
         "jury_count": len(body.juries),
         "worker_reward": sum(update.reward for update in body.updates),
         "validator_reward": sum(result.reward for result in body.validators),

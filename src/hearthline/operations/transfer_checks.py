@@ -16,32 +16,19 @@ from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.ledger.vesting import select_separate_keys
 from hearthline.protocol.records import RoundBody, RoundOpening, RoundRecord
-from hearthline.protocol.rounds.established import (
-    EstablishedWorkers,
-    count_accepted_sequences,
-    decode_key_mask,
-)
-from hearthline.protocol.scoring.rewards import Rewards, compute_paid_credits, compute_rewards
+from hearthline.protocol.rounds.established import EstablishedWorkers
+from hearthline.protocol.scoring.rewards import PayInput, WorkerRewards, compute_worker_rewards
 from hearthline.protocol.shards import Shard, derive_shard_seed
 from hearthline.protocol.training.stopping import TrainingProgress
 
 
-def recompute_rewards(body: RoundBody) -> Rewards:
-    """Return the rewards that follow from the credits and pay units in `body`."""
-    commits = (update.commit for update in body.updates)
-    shards = [Shard(commit.key, "", commit.body.sequence_count) for commit in commits]
-    credits = [update.credit for update in body.updates]
-    return compute_rewards(
-        body.opening,
-        body.challenge.rules,
-        compute_paid_credits(body.opening, shards, credits, _decode_audited_keys(body)),
-        [0 if result.suspension_reason else result.pay_units for result in body.validators],
-    )
-
-
-def _decode_audited_keys(body: RoundBody) -> set[PublicKey]:
-    keys = (update.commit.key for update in body.updates)
-    return decode_key_mask(keys, body.audited_key_mask)
+def recompute_worker_rewards(body: RoundBody) -> WorkerRewards:
+    """Return the rewards that follow from the credits in `body`."""
+    inputs = [
+        PayInput(item.credit, item.commit.body.sequence_count, item.standing, item.deferral_reason)
+        for item in body.updates
+    ]
+    return compute_worker_rewards(body.opening, body.challenge.rules, inputs)
 
 
 def find_transfer_problems(body: RoundBody) -> Iterator[str]:
@@ -86,6 +73,13 @@ def find_transfer_problems(body: RoundBody) -> Iterator[str]:
     for audit in body.audits:
         if audit.target.round_number == number and audit.tolerance is not None:
             yield f"the audit of {audit.target.shard.worker} ignores the round's audit_tolerance"
+
+
+def _is_release(transfer: Transfer, round_number: int) -> bool:
+    """Return whether `transfer` closes the audit of a claim. Any other pass vests pending pay."""
+    is_pass = transfer.reason is TransferReason.AUDIT_PASSED
+    is_earlier = transfer.audited_round < round_number
+    return is_pass and is_earlier and bool(transfer.released or not transfer.vested)
 
 
 class PendingAmounts:
@@ -136,6 +130,7 @@ class PendingAmounts:
         self._last_round = number
         max_budget = self._progress.compute_reward_budget(body.opening.parameters)
         self._progress.spent_amount += header.worker_reward + header.validator_reward
+        self._progress.add_round(body.opening.parameters, header)
         problems = [*self._check_audits(body), *self._check_keys(record)]
         if body.opening.reward_budget > max_budget:
             problems.append(f"reward_budget exceeds the {max_budget} that total_budget leaves")
@@ -152,10 +147,6 @@ class PendingAmounts:
 
     def _check_keys(self, record: RoundRecord) -> Iterator[str]:
         body = record.body
-        keys = {update.commit.key for update in body.updates}
-        if _decode_audited_keys(body) != keys & self._established.list_audited_keys():
-            yield "audited_key_mask does not follow from the earlier audits"
-        self._established.add_round(body, record.header, count_accepted_sequences(body))
         for key in sorted(self._ejected_keys.intersection(body.opening.validators)):
             yield f"validator {key} is drawn, although an earlier round ejected it"
         self._ejected_keys.update(result.key for result in body.validators if result.is_slashable)
@@ -191,12 +182,17 @@ class PendingAmounts:
         for transfer in transfers:
             key, reason, vested = transfer.key, transfer.reason, transfer.vested
             pending, tranches = self.amounts[key], self._tranches[key]
-            remainder = pending + transfer.refunded - vested - transfer.forfeited
+            remainder = (
+                pending + transfer.refunded + transfer.released - vested - transfer.forfeited
+            )
             self.amounts[key] = remainder
             if remainder < 0 or (remainder and reason is TransferReason.AUDIT_FAILED):
                 yield f"{reason} moves {pending - remainder} of {key}, but {pending} is pending"
             elif transfer.refunded:
                 tranches.awards.append(RecordedAward(number, transfer.refunded, is_refund=True))
+            elif _is_release(transfer, number):
+                if amount := transfer.released - vested:
+                    tranches.awards.append(RecordedAward(number, amount, is_refund=True))
             elif reason is TransferReason.AUDIT_WAIVED:
                 tranches.apply_waiver(transfer.audited_round)
                 later_amount = tranches.sum_unaudited(parameters.last_waived_round)
@@ -236,7 +232,7 @@ class PendingAmounts:
                 yield f"the audit of {key} has audit_tolerance {tolerance}, expected {expected}"
 
     def _check_refunds(self, body: RoundBody, is_abandoned: bool) -> Iterator[str]:
-        rewards = recompute_rewards(body).undiluted_workers
+        rewards = recompute_worker_rewards(body).undiluted
         awards = [
             Award(
                 AuditTarget(0, Shard(item.commit.key, "", 0), b""),

@@ -24,6 +24,7 @@ from hearthline.operations.recomputation import (
 from hearthline.operations.record_checks import LedgerHistory, StoredRecord, find_stored_problems
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.committees.penalties import check_penalties
+from hearthline.protocol.committees.sample_checks import list_sample_targets
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.records import BatchId, PoolInfo, RoundBody, RoundRecord
@@ -162,10 +163,11 @@ class RoundVerifier:
                 )
 
     async def _check_audit_targets(self, record: RoundRecord) -> int:
-        """Raise unless each audit was of a committed update. Return how many are not stored."""
+        """Raise unless each replay judged a committed update. Return how many are not stored."""
         targets, missing_count = defaultdict(list), 0
-        for audit in record.body.audits:
-            targets[audit.target.round_number].append(audit.target)
+        audited = (audit.target for audit in record.body.audits)
+        for target in (*audited, *list_sample_targets(record.body)):
+            targets[target.round_number].append(target)
         for number, round_targets in targets.items():
             body = record.body
             if number != record.header.round_number:
@@ -224,10 +226,7 @@ class RoundVerifier:
             await fetch_recorded_blob(storage, blob, f"the published {name}")
         if stored.frozen:
             pairs, indexes = frozen_checks.list_equality_claims(stored.frozen.body)
-        else:
-            pairs = list(record.body.evidence.duplicates)
-            indexes = [index for index, item in enumerate(record.body.updates) if item.weight]
-        await check_duplicates(storage, self._genesis.model, record.body, pairs, indexes)
+            await check_duplicates(storage, self._genesis.model, record.body, pairs, indexes)
         if record.header.accepted_count:
             await recompute_outputs(storage, self._genesis.model, record)
 

@@ -281,7 +281,12 @@ class RoundBody(msgspec.Struct, frozen=True, kw_only=True):
     transfers: list[Transfer]
     evidence: Evidence
     vetted_keys: tuple[PublicKey, ...] = ()  # by the operator, since the previous final round
+    idle_slots: tuple[tuple[PublicKey, Standing], ...] = ()  # of the keys that did not commit
     refund_inputs: RefundInputs = msgspec.field(default_factory=RefundInputs)
+
+    def list_standings(self) -> dict[PublicKey, Standing]:
+        """Return the standing of each key that had a slot."""
+        return dict(self.idle_slots) | {item.commit.key: item.standing for item in self.updates}
 
 
 class RoundDiagnostics(msgspec.Struct, frozen=True):

@@ -315,7 +315,7 @@ class Committees:
         evidence = replace(
             evidence,
             audits=self._audits.build_evidence() + self.replays.build_vote_evidence(),
-            samples=self.replays.build_sample_evidence(),
+            samples=self.replays.build_sample_evidence() if self._inputs else (),
         )
         evidence = self._add_penalized_answers(evidence)
         audits, unfinished_audits = self._audits.list_requested_results()

@@ -16,6 +16,7 @@ from hearthline.protocol.committees.records import (
     Answers,
     Evidence,
 )
+from hearthline.protocol.committees.sample_checks import SampleChecker
 from hearthline.protocol.committees.score_checks import ScoreChecker
 from hearthline.protocol.crypto import Digest, PublicKey, Signed, is_signature_valid
 from hearthline.protocol.genesis import ModelSpec
@@ -32,7 +33,8 @@ def find_evidence_problems(pool_id: Digest, spec: ModelSpec, record: RoundRecord
     has_outcomes = (
         body.audits
         or record.header.step_losses
-        or any(update.measurement for update in body.updates)
+        or record.header.fallback_reason
+        or any(update.measurement or update.replay for update in body.updates)
         or any(result.pay_units for result in body.validators)
     )
     return ["an abandoned round has measurements, audits, losses or pay"] if has_outcomes else []
@@ -46,6 +48,7 @@ def _iterate_problems(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> 
         return
     yield from ScoreChecker(spec, record).iterate_problems()
     yield from AuditChecker(spec, record).iterate_problems()
+    yield from SampleChecker(pool_id, spec, record).iterate_problems()
     yield from _TotalsChecker(spec, record).iterate_problems(pool_id)
 
 

@@ -1,12 +1,11 @@
 """Checks a final round's measurements against the signed answers of its committees."""
 
 import itertools
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterator, Mapping, Sequence
 
 import numpy as np
 
-from hearthline.protocol.committees import reviews
-from hearthline.protocol.committees.agreement import Rows, compute_medians
+from hearthline.protocol.committees.agreement import Rows, build_exact_tolerance, compute_medians
 from hearthline.protocol.committees.answer_checks import (
     AnswerChecker,
     InvalidEvidenceError,
@@ -15,52 +14,50 @@ from hearthline.protocol.committees.answer_checks import (
     run_task_checks,
 )
 from hearthline.protocol.committees.context import RevealedUpdate, build_update_event
-from hearthline.protocol.committees.leaves import (
-    MEASUREMENT_WIDTH,
-    ROW_CHECK_WIDTH,
-    ROW_ERROR_COLUMN,
-)
+from hearthline.protocol.committees.leaves import MEASUREMENT_WIDTH
 from hearthline.protocol.committees.lock import compute_quorum, decide_lock
 from hearthline.protocol.committees.pay import SignedAnswer
 from hearthline.protocol.committees.records import (
     LeafEvidence,
     RepeatEvidence,
 )
+from hearthline.protocol.committees.row_repeats import (
+    ERROR_COLUMN,
+    ROW_CHECK_WIDTH,
+    decide_repeat,
+    is_row_false,
+)
 from hearthline.protocol.committees.tasks import MeasureTask, RowTask, ScoreTask, UpdateTask
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundRecord
+from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.protocol.shards import Shard, derive_shard_seed
 
 
 class ScoreChecker(AnswerChecker):
-    """Checks the gradient, the leaves and their repeats, and the baseline's updates."""
+    """Checks the gradient, the leaves, their repeated row checks and the disputes."""
 
     def __init__(self, spec: ModelSpec, record: RoundRecord) -> None:
         super().__init__(spec, record)
         self._void_checkers = {  # whose failed row checks a leaf may have ignored
             index for index, item in enumerate(self._body.validators) if item.suspension_reason
         }
-        self._reviewed_rows: dict[tuple[int | None, int], list[int]] = {}
         self._dispute_rows: dict[int, tuple[RepeatEvidence, list[int]]] = {}
-        self._confirmed_rows: dict[tuple[int | None, int], Rows | None] = {}  # None: overridden
+        self._repeats: dict[int, tuple[int, bool | None]] = {}  # (checker, verdict) by update index
         self._scored_indexes: set[int] = set()
-        self._whole_row_indexes = set(self._evidence.whole_row_indexes)
 
     def iterate_problems(self) -> Iterator[str]:
         """Yield each measurement that its committee has not signed."""
         evidence = self._evidence
         yield from run_task_checks("dispute", self._check_dispute, enumerate(evidence.disputes))
-        yield from run_task_checks("review", self._check_review, zip(evidence.reviews))
-        yield from run_task_checks(
-            "confirmation", self._check_confirmation, zip(evidence.confirmations)
-        )
+        yield from run_task_checks("confirmation", self._check_repeat, zip(evidence.confirmations))
         yield from run_task_checks("leaf", self._check_leaf, zip(evidence.leaves))
         yield from run_task_checks("gradient", self._check_gradient, enumerate(evidence.gradients))
-        yield from run_checks(self._check_coverage, self._check_baseline)
+        yield from run_checks(self._check_coverage)
 
     def _check_lock(
-        self, drawn: list[int], reporters: Collection[int], conflict: str | None = None
+        self, drawn: list[int], reporters: Collection[int], conflict: str | None
     ) -> None:
         """Require that the rule of the state machine locks a committee with `reporters`."""
         size = self._draws.committee_size
@@ -88,8 +85,7 @@ class ScoreChecker(AnswerChecker):
                 key, derive_shard_seed(self._body.seed, key), result.commit.body.sequence_count
             )
             preview = BlobRef(result.preview_digest, 0) if result.preview_digest else None
-            has_whole_row = index in self._whole_row_indexes
-            updates.append(RevealedUpdate(index, shard, blob, 0, b"", preview, has_whole_row))
+            updates.append(RevealedUpdate(index, shard, blob, 0, b"", preview, result.is_screened))
         return updates
 
     def _compute_input_digest(
@@ -99,11 +95,11 @@ class ScoreChecker(AnswerChecker):
         gradient, batch = self._evidence.gradient, self._body.score_batches[0]
         return self._input_digests.compute_update_input_digest(task_type, gradient, batch, events)
 
-    def _list_committee(self, task: LeafEvidence | RepeatEvidence, min_count: int = 0) -> list[int]:
+    def _list_committee(self, task: LeafEvidence) -> list[int]:
         indexes = {self._draws.committee_indexes[index] for index in task.update_indexes}
         require_evidence(len(indexes) == 1, "its updates were drawn for different committees")
         order = self._draws.iterate_committee(indexes.pop())
-        return self._list_draws(task.answers, order, min_count or self._draws.committee_size)
+        return self._list_draws(task.answers, order, self._draws.committee_size)
 
     def _check_dispute(self, index: int, dispute: RepeatEvidence) -> None:
         if not dispute.answers.reports:
@@ -119,57 +115,52 @@ class ScoreChecker(AnswerChecker):
         medians = self._decode_vote(dispute.answers, order, input_digest, shape)
         self._dispute_rows[index] = (dispute, medians[0].tolist())
 
-    def _check_review(self, review: RepeatEvidence) -> None:
-        indexes, checker = review.update_indexes, review.checker
-        task_type = MeasureTask if checker is None else RowTask
-        input_digest = self._compute_input_digest(task_type, self._list_updates(indexes), checker)
-        margin = reviews.compute_review_margin(self._parameters, review.answers.draw_count)
-        drawn = self._list_committee(review, reviews.compute_review_margin(self._parameters))
-        shape = (len(indexes), len(reviews.get_tolerance(self._rules, checker)))
-        reports = self._decode_reports(review.answers, drawn, lambda _: input_digest, shape)
-        count = min(self._majority, (len(set(drawn) - self._suspended) + margin + 1) // 2)
-        require_evidence(
-            len(reports) >= count, f"{len(reports)} validators signed, expected {count}"
-        )
-        for index, row in zip(indexes, compute_medians(reports.values()).tolist(), strict=True):
-            require_evidence((checker, index) not in self._reviewed_rows, f"update {index} has two")
-            self._reviewed_rows[checker, index] = row
-
-    def _list_overrides(
-        self, task: LeafEvidence | RepeatEvidence, checker: int | None
-    ) -> dict[int, list[int]]:
+    def _list_overrides(self, leaf: LeafEvidence) -> dict[int, list[int]]:
         rows = {}
-        for row_index, dispute_index in task.answers.overrides:
+        for row_index, dispute_index in leaf.answers.overrides:
             require_evidence(
                 dispute_index in self._dispute_rows, f"dispute {dispute_index} has no result"
             )
             dispute, rows[row_index] = self._dispute_rows[dispute_index]
-            expected = (task.update_indexes[row_index : row_index + 1], checker)
+            expected = (leaf.update_indexes[row_index : row_index + 1], None)
             is_relevant = row_index >= 0 and (dispute.update_indexes, dispute.checker) == expected
             require_evidence(is_relevant, f"dispute {dispute_index} is about another row")
         return rows
 
-    def _check_confirmation(self, confirmation: RepeatEvidence) -> None:
-        indexes, checker = confirmation.update_indexes, confirmation.checker
-        input_digest = self._compute_input_digest(RowTask, self._list_updates(indexes), checker)
-        drawn, shape = self._list_committee(confirmation), (len(indexes), ROW_CHECK_WIDTH)
-        reports = self._decode_reports(confirmation.answers, drawn, lambda _: input_digest, shape)
-        self._check_lock(drawn, [item for item in drawn if item in reports or item == checker])
-        require_evidence(checker not in reports, "the checker confirms its own rows")
-        overrides = self._list_overrides(confirmation, checker)
+    def _check_repeat(self, repeat: RepeatEvidence) -> None:
+        indexes, checker = repeat.update_indexes, repeat.checker
+        updates = self._list_updates(indexes)
+        scorers = self._body.updates[indexes[0]].scorers
+        if checker is None or checker not in scorers:
+            raise InvalidEvidenceError(f"its checker, {checker}, is not a scorer")
+        input_digest = self._compute_input_digest(RowTask, updates, checker)
+        drawn, shape = set(scorers) - {checker}, (len(indexes), ROW_CHECK_WIDTH)
+        reports = self._decode_reports(repeat.answers, drawn, lambda _: input_digest, shape)
         for row_index, index in enumerate(indexes):
-            rows = np.array([report[row_index] for report in reports.values()])
-            is_compared = reports and row_index not in overrides
-            self._confirmed_rows[checker, index] = rows if is_compared else None
+            is_own = index not in self._repeats and self._body.updates[index].scorers == scorers
+            require_evidence(is_own, f"update {index} has other scorers or a second repetition")
+            count = len(self._list_failed_checkers(reports, row_index))
+            verdict = decide_repeat(count, len(reports) - count, len(scorers))
+            self._repeats[index] = (checker, verdict)
 
-    def _is_confirmed(self, checker: int, update_index: int, row: Rows) -> bool:
-        if (checker, update_index) not in self._confirmed_rows:
-            return False
-        rows = self._confirmed_rows[checker, update_index]
-        reviewed = self._reviewed_rows.get((checker, update_index))
-        return rows is None or any(
-            (np.abs(row - expected) <= self._rules.row_tolerance).all()
-            for expected in (rows, np.array(reviewed) if reviewed else rows)
+    def _list_failed_checkers(self, checks: Mapping[int, Rows], row_index: int) -> set[int]:
+        limit = self._rules.max_row_error
+        return {item for item, rows in checks.items() if rows[row_index, ERROR_COLUMN] > limit}
+
+    def _check_false_row(self, index: int, accusers: set[int]) -> None:
+        """A penalized scorer's check counted if the penalty came after the update's last score."""
+        result = self._body.updates[index]
+        checker, verdict = self._repeats.get(index, (None, None))
+        require_evidence(
+            checker is None or checker in accusers, f"update {index} has no failed check to repeat"
+        )
+        remaining = accusers - {checker} if verdict is False else accusers
+        outcomes = {
+            is_row_false(bool(verdict), len(counted), len(result.scorers))
+            for counted in (remaining, remaining - self._void_checkers)
+        }
+        require_evidence(
+            result.has_false_row in outcomes, f"has_false_row of update {index} is wrong"
         )
 
     def _check_leaf(self, leaf: LeafEvidence) -> None:
@@ -185,43 +176,32 @@ class ScoreChecker(AnswerChecker):
             (len(indexes), MEASUREMENT_WIDTH + ROW_CHECK_WIDTH),
         )
         require_evidence(reports, "no validator signed")
-        values, scorers = np.array(list(reports.values())), tuple(reports)
-        measurements = values[..., :MEASUREMENT_WIDTH]
-        medians, overrides = (
-            compute_medians(measurements).tolist(),
-            self._list_overrides(leaf, None),
-        )
-        tolerance, ranges = self._rules.tolerance, np.ptp(measurements, axis=0)
-        for row_index in reviews.list_inexact_conflicts(list(measurements), tolerance):
-            if reviewed := self._reviewed_rows.get((None, indexes[row_index])):
-                medians[row_index] = reviews.apply_review(medians[row_index], reviewed, tolerance)
-                ranges[row_index, np.flatnonzero(tolerance)] = 0
-        do_match = (ranges <= tolerance).all(axis=1)
+        measurements = np.array([rows[:, :MEASUREMENT_WIDTH] for rows in reports.values()])
+        checks = {scorer: rows[:, MEASUREMENT_WIDTH:] for scorer, rows in reports.items()}
+        medians, overrides = compute_medians(measurements).tolist(), self._list_overrides(leaf)
+        do_match = (np.ptp(measurements, axis=0) <= build_exact_tolerance(self._rules)).all(axis=1)
         conflicts = (
             f"the reports on update {index} conflict"
             for row_index, index in enumerate(indexes)
             if not do_match[row_index] and row_index not in overrides
         )
         self._check_lock(drawn, reports, next(conflicts, None))
-        are_failed = (values[..., ROW_ERROR_COLUMN] > self._rules.max_row_error).T.tolist()
+        scorers, screened_count = tuple(reports), sum(item.is_screened for item in updates)
+        require_evidence(
+            leaf.screened_count == screened_count, f"{screened_count} of its updates are screened"
+        )
         for row_index, index in enumerate(indexes):
             result, name = self._body.updates[index], f"update {index}"
-            expected = tuple(overrides.get(row_index, medians[row_index]))
+            expected = Measurement._make(overrides.get(row_index, medians[row_index]))
+            accusers = self._list_failed_checkers(checks, row_index)
+            if not result.is_screened:
+                expected, accusers = expected._replace(divergence=0), set()
             require_evidence(
-                result.measurement == expected, f"the signed measurement of {name} is {expected}"
+                result.measurement == expected,
+                f"the signed measurement of {name} is {tuple(expected)}",
             )
             require_evidence(result.scorers == scorers, f"the scorers of {name} are {scorers}")
-            checkers = list(itertools.compress(scorers, are_failed[row_index]))
-            if not result.has_false_row:
-                checkers = [item for item in checkers if item not in self._void_checkers]
-            require_evidence(
-                result.has_false_row == bool(checkers), f"has_false_row of {name} is wrong"
-            )
-            is_confirmed = len(checkers) in (0, len(scorers)) or any(
-                self._is_confirmed(item, index, reports[item][row_index, MEASUREMENT_WIDTH:])
-                for item in checkers
-            )
-            require_evidence(is_confirmed, f"the false row of {name} is not confirmed")
+            self._check_false_row(index, accusers)
 
     def _check_gradient(self, index: int, claims: Sequence[SignedAnswer]) -> None:
         batches = self._body.score_batches
@@ -249,23 +229,6 @@ class ScoreChecker(AnswerChecker):
             )
             is_covered = index in self._scored_indexes or not needs_report
             require_evidence(is_covered, f"no committee signed a measurement of update {index}")
-        count = min(len(self._scored_indexes), self._rules.whole_row_reveal_count)
-        checked_indexes = self._whole_row_indexes & self._scored_indexes
-        require_evidence(
-            len(checked_indexes) == count, f"{count} updates must have whole row checks"
-        )
         if self._scored_indexes:
             has_gradients = len(self._evidence.gradients) == len(self._body.score_batches)
             require_evidence(self._evidence.gradient and has_gradients, "a gradient is missing")
-
-    def _check_baseline(self) -> None:
-        keys = set(self._parameters.reference_workers)
-        expected = tuple(
-            index
-            for index, update in enumerate(self._body.updates)
-            if update.commit.key in keys and update.measurement and not update.has_false_row
-        )
-        require_evidence(
-            expected == self._evidence.baseline_indexes,
-            "baseline_indexes are not the reference updates",
-        )

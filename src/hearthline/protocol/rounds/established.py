@@ -1,6 +1,6 @@
 """What the pool remembers of each worker key: its claim to a slot, and whether it is vetted."""
 
-from collections.abc import Iterable, Set
+from collections.abc import Iterable
 
 import msgspec
 
@@ -86,13 +86,11 @@ class EstablishedWorkers(msgspec.Struct):
                 standing.round_count = max(standing.round_count, SLOT_ROUNDS_PER_SHARD)
                 self.named_keys.append(key)
 
-    def add_round(
-        self, body: RoundBody, header: RoundHeader, reserved_keys: Set[PublicKey] = frozenset()
-    ) -> None:
-        """Apply a final round. A record does not have its `reserved_keys`, which vet nobody."""
+    def add_round(self, body: RoundBody, header: RoundHeader) -> None:
+        """Apply a final round."""
         if body.opening.capacity and header.abandon_reason is None:
             self._renew_slots(body, count_accepted_sequences(body))
-            self._record_deliveries(body, reserved_keys)
+            self._record_deliveries(body)
         self._apply_audits(body)
         self.named_keys = []
 
@@ -125,14 +123,16 @@ class EstablishedWorkers(msgspec.Struct):
             if round_count := SLOT_ROUNDS_PER_SHARD * sequence_count // shard_size:
                 standings[key] = WorkerStanding(min(limit, round_count))
 
-    def _record_deliveries(self, body: RoundBody, reserved_keys: Set[PublicKey]) -> None:
-        for key in reserved_keys & self.standings.keys():
-            self.standings[key].has_withheld = True
+    def _record_deliveries(self, body: RoundBody) -> None:
+        for key, _ in body.idle_slots:
+            if standing := self.standings.get(key):
+                standing.has_withheld = True
         for update in body.updates:
-            if update.reveal and (standing := self.standings.get(update.commit.key)):
-                reason = update.deferral_reason
-                standing.has_withheld = False
-                standing.is_flagged = reason is not None and reason.is_failed_test
+            if standing := self.standings.get(update.commit.key):
+                standing.has_withheld = update.reveal is None
+                if update.reveal:
+                    reason = update.deferral_reason
+                    standing.is_flagged = reason is not None and reason.is_failed_test
 
     def _apply_audits(self, body: RoundBody) -> None:
         """A passed audit gives an active key a slot, and a failed one ends the key's standing."""

@@ -205,6 +205,11 @@ def _settle_round(
         refund_inputs=refund_inputs,
         evidence=results.evidence,
         vetted_keys=tuple(pool.established.named_keys),
+        idle_slots=tuple(
+            item
+            for item in round_.submissions.admission.standings.items()
+            if item[0] not in round_.submissions.indexes
+        ),
     )
 
 
@@ -307,7 +312,7 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     pool.reference = compute_next_reference(body)
     pool.schedule = advance_schedule(body.opening, header)
     pool.progress.add_round(body.opening.parameters, header)
-    pool.established.add_round(body, header, round_.submissions.admission.standings.keys())
+    pool.established.add_round(body, header)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
     departed_count = pool.vesting.count_departed_accounts(count_accepted_sequences(body).keys())
     backlog_warning = describe_backlog(body.opening, departed_count)
