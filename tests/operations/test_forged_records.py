@@ -4,15 +4,14 @@ import itertools
 import random
 from unittest.mock import AsyncMock, Mock
 
-import msgspec
 import pytest
 from msgspec.structs import replace
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK
 from devtools.simulation import world
+from devtools.simulation.histories import list_problems
 from hearthline.compat.v4.transfer_checks import PendingAmounts as FrozenAmounts
-from hearthline.operations.record_checks import StoredRecord, find_stored_problems
-from hearthline.operations.transfer_checks import PendingAmounts, recompute_rewards
+from hearthline.operations.transfer_checks import PendingAmounts
 from hearthline.operations.verify import RoundVerifier
 from hearthline.protocol import entries
 from hearthline.protocol.committees.audit_draws import list_auditor_order
@@ -21,6 +20,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.transfers import TransferReason
 from hearthline.protocol.records import Extension, ExtensionCause, Phase, compute_header_digest
 from hearthline.protocol.rounds.established import WorkerStanding
+from hearthline.protocol.scoring.rewards import compute_validator_rewards
 from tests.protocol.test_evidence import change_value
 from tests.protocol.test_pay import create_study
 from tests.support.committees import run_hostile_round
@@ -29,15 +29,6 @@ from tests.support.simulation import create_pool
 
 WORKERS = world.build_keys("worker", 30)
 WORKS = dict.fromkeys(WORKERS, HONEST_WORK) | dict.fromkeys(WORKERS[1::5], FALSE_WORK)
-
-
-def list_problems(genesis_json, records):
-    stored = [StoredRecord(msgspec.json.encode(record)) for record in records]
-    pending, problems = PendingAmounts(), []
-    for previous, record in itertools.pairwise([None, *stored]):
-        problems += find_stored_problems(genesis_json, record, previous)
-        problems += pending.add_round(record.view)
-    return problems
 
 
 @pytest.fixture(scope="module")
@@ -60,7 +51,9 @@ def forge_record(study, record, *changes):
         replace(item, pay_units=0 if item.suspension_reason else units[item.key])
         for item in body.validators
     ]
-    rewards = recompute_rewards(replace(body, validators=results)).validators
+    rewards = compute_validator_rewards(
+        body.opening, body.challenge.rules, [item.pay_units for item in results]
+    )
     results = [replace(item, reward=reward) for item, reward in zip(results, rewards, strict=True)]
     header = replace(
         record.header,
@@ -228,7 +221,8 @@ def test_first_audit_needs_first_audit_size_replays(study):
 @pytest.mark.parametrize("change", [lambda _: 0, lambda x: x - 1, lambda x: x + 1])
 def test_passed_audit_vests_only_the_amount_of_its_tranche(study, change):
     record, index = find_transfer(study, TransferReason.AUDIT_PASSED, first_round=4)
-    assert "can vest" in forge_record(study, record, (f"body.transfers.{index}.vested", change))
+    problems = forge_record(study, record, (f"body.transfers.{index}.vested", change))
+    assert ("can vest" if change(2) else "releases 0 and vests 0") in problems
 
 
 def test_passed_audit_needs_its_transfer(study):
@@ -313,12 +307,12 @@ def test_abandoned_round_with_equal_updates_verifies(monkeypatch):
         monkeypatch.setattr(world, name, apply_aliases(getattr(world, name), aliases))
     pool = create_pool(7)
     pool.is_entry_lost = lambda entry: isinstance(entry, entries.ModelEntry)
-    pool.start_round([keys[digest] for digest in digests])  # the last commit keeps the weight
+    pool.start_round([keys[digest] for digest in digests])
     while not pool.machine.get_status().is_overdue:
         pool.run_batch()
     pool.propose_entry(entries.AbandonRound(1, "test"))
     record = pool.run_until_final()
-    assert any(index < equal_index for index, equal_index in record.body.evidence.duplicates)
+    assert record.header.abandon_reason == "test" and record.body.evidence.leaves
     assert list_problems(pool.genesis_json, [record]) == []
 
 
@@ -329,7 +323,7 @@ def test_worker_of_version_1_that_returns_after_four_rounds_verifies():
     study.pool.machine.pool.established.standings = {key: WorkerStanding(4, has_vested=True)}
     for works in ({key: HONEST_WORK}, {}, {}, {}, {}, {key: HONEST_WORK}):
         study.run_round(works)
-    assert any(study.records[-1].body.audited_key_mask)
+    assert study.records[-1].body.updates[0].standing.is_vetted
     frozen = FrozenAmounts()
     assert not frozen.add_round(change_value(first, "body.opening.protocol_version", lambda _: 1))
     assert not any(map(PendingAmounts.from_frozen(frozen).add_round, study.records[1:]))

@@ -109,7 +109,7 @@ def test_header_needs_the_signature_of_the_pool(history):
         ("audit_failed.forfeited", 1, "is pending"),
         ("audit_passed.refunded", 1, "is malformed"),
         ("header.refunded_amount", 1, "refunded_amount is 1"),
-        ("body.audited_key_mask", "////", "audited_key_mask does not follow"),
+        ("updates.0.standing", "late", "is late, expected"),
         ("audits.0.tolerance", 0.004, "has audit_tolerance 0.004"),
         ("body.transfers", [], "forfeits nothing"),
         ("body.transfers", lambda transfers: transfers * 2, "of its own"),

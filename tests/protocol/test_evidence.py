@@ -58,7 +58,7 @@ CHANGES = [
     ("body.evidence", lambda _: Evidence(), "no committee signed"),
     ("body.evidence.gradient", lambda _: "0" * 64, "signed other inputs"),
     ("body.evidence.gradients.0", lambda item: item[:2], "too few"),
-    ("body.evidence.confirmations", lambda _: (), "not confirmed"),
+    ("body.evidence.confirmations", lambda _: (), "has_false_row"),
     ("body.evidence.leaves", lambda item: item + item[:1], "scored twice"),
     ("body.evidence.sums", lambda item: item + item[:1], "counted twice"),
     (f"{LEAF}.update_indexes", lambda _: (10**6,), "does not exist"),

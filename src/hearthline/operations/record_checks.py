@@ -1,6 +1,6 @@
 """Checks of a round's public record that need no update bytes. Each yields its problems."""
 
-from collections.abc import Container, Iterator
+from collections.abc import Iterator
 
 import msgspec
 from msgspec import Raw
@@ -14,6 +14,7 @@ from hearthline.compat.v1.checks import find_v1_problems
 from hearthline.compat.v4 import record_checks as frozen_checks
 from hearthline.compat.v4.transfer_checks import PendingAmounts as FrozenAmounts
 from hearthline.compat.v4.transfer_checks import compare_values
+from hearthline.operations.standing_checks import find_screening_problems
 from hearthline.operations.transfer_checks import (
     PendingAmounts,
     find_transfer_problems,
@@ -21,7 +22,7 @@ from hearthline.operations.transfer_checks import (
 )
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.committees.penalties import check_penalties
-from hearthline.protocol.crypto import Digest, PublicKey, hash_tagged, is_signature_valid
+from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
 from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id, decode_genesis
 from hearthline.protocol.messages import HeaderStatement, compute_commitment
 from hearthline.protocol.records import (
@@ -34,7 +35,6 @@ from hearthline.protocol.records import (
     derive_challenge_seed,
     is_header_signed,
 )
-from hearthline.protocol.rounds.screening import select_screened_indexes
 from hearthline.protocol.rounds.windows import compute_deadlines
 from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.decisions import Standing
@@ -220,22 +220,9 @@ def _check_slots(spec: ModelSpec, body: RoundBody) -> Iterator[str]:
         if (standing is Standing.REFERENCE) != (key in reference_keys):
             yield f"the standing of {key} is {standing}, which contradicts reference_workers"
     # Only the earlier rounds show which keys are flagged, and any screened one may be.
-    yield from find_screening_problems(
-        spec, body, {update.commit.key for update in body.updates if update.is_screened}
-    )
-
-
-def find_screening_problems(
-    spec: ModelSpec, body: RoundBody, flagged_keys: Container[PublicKey]
-) -> Iterator[str]:
-    """Check that the screened updates are those that the seed and `flagged_keys` select."""
-    opening, updates = body.opening, body.updates
-    keys, standings = [item.commit.key for item in updates], [item.standing for item in updates]
-    quota = compute_vetted_quota(spec, opening.parameters, len(opening.validators))
-    expected = select_screened_indexes(body.seed, keys, standings, flagged_keys, quota)
-    for index, update in enumerate(updates):
-        name = f"update {index}: is_screened"
-        yield from compare_values(name, update.is_screened, index in expected)
+    screened_keys = {update.commit.key for update in body.updates if update.is_screened}
+    quota = compute_vetted_quota(spec, parameters, validator_count)
+    yield from find_screening_problems(body, screened_keys, quota)
 
 
 def _check_deadlines(record: RoundRecord, previous: RoundRecord | None) -> Iterator[str]:

@@ -1,13 +1,17 @@
 """Checks that awards vest, and are forfeited and refunded, only as the recorded audits allow."""
 
+import functools
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from typing import Self
 
 from hearthline.compat.conversion import convert_value
 from hearthline.compat.v4 import transfer_checks as frozen_checks
 from hearthline.compat.v4.transfer_checks import compare_values
+from hearthline.operations.claim_checks import ClaimHistory, is_release
+from hearthline.operations.fallback_checks import FallbackHistory, UpdateId
+from hearthline.operations.standing_checks import check_standings
 from hearthline.operations.tranche_checks import RecordedAward, TrancheBounds
 from hearthline.protocol.committees.audit_checks import ReplayCounter
 from hearthline.protocol.committees.records import AuditTarget
@@ -59,6 +63,8 @@ def find_transfer_problems(body: RoundBody) -> Iterator[str]:
         elif cause not in causes:
             yield f"the transfer of {key} has no {transfer.reason} of its own"
         causes.discard(cause)
+        if transfer.released and not (is_release(transfer, number) and transfer.released > 0):
+            yield f"{transfer.reason} of {key} releases {transfer.released}"
         amounts = (transfer.vested, transfer.forfeited)
         if min(amounts) < 0 or (transfer.vested if is_failure else transfer.forfeited):
             yield f"{transfer.reason} of {key} vests {amounts[0]} and forfeits {amounts[1]}"
@@ -75,15 +81,8 @@ def find_transfer_problems(body: RoundBody) -> Iterator[str]:
             yield f"the audit of {audit.target.shard.worker} ignores the round's audit_tolerance"
 
 
-def _is_release(transfer: Transfer, round_number: int) -> bool:
-    """Return whether `transfer` closes the audit of a claim. Any other pass vests pending pay."""
-    is_pass = transfer.reason is TransferReason.AUDIT_PASSED
-    is_earlier = transfer.audited_round < round_number
-    return is_pass and is_earlier and bool(transfer.released or not transfer.vested)
-
-
 class PendingAmounts:
-    """Follows the spending and each key's pending amount from round 1 on."""
+    """Follows the spending, and each key's pending amount and standing, from round 1 on."""
 
     def __init__(self) -> None:
         self.amounts: Counter[PublicKey] = Counter()
@@ -93,6 +92,8 @@ class PendingAmounts:
         self._refundable_amount = 0
         self._refunds: RefundLedger | None = RefundLedger()  # None while its periods are unknown
         self._established = EstablishedWorkers()
+        self._claims = ClaimHistory()
+        self._fallback = FallbackHistory()
         self._tranches: defaultdict[PublicKey, TrancheBounds] = defaultdict(TrancheBounds)
         self._progress = TrainingProgress()  # without what was paid for lost rounds
         self._ejected_keys: set[PublicKey] = set()
@@ -117,27 +118,35 @@ class PendingAmounts:
         checks = {
             "the budget that lost rounds have spent": self._has_lost_rounds,
             "the exact refunds, since a round has not recorded their inputs": self._refunds is None,
+            "the fallback for disputed samples that were waived, or whose accusers are excluded": (
+                self._fallback.uncertain_count > 0
+            ),
         }
         return [text for text, is_skipped in checks.items() if is_skipped]
 
     def add_round(self, record: RoundRecord) -> list[str]:
         """Apply the next round's awards and transfers, and return their problems."""
         header, body, number = record.header, record.body, record.header.round_number
-        if number > self._last_round + 1:
+        if follows_restore := number > self._last_round + 1:
             self._has_lost_rounds = True
             if self._refunds is not None:
                 self._refunds.add_lost_payments({})
         self._last_round = number
-        max_budget = self._progress.compute_reward_budget(body.opening.parameters)
-        self._progress.spent_amount += header.worker_reward + header.validator_reward
-        self._progress.add_round(body.opening.parameters, header)
-        problems = [*self._check_audits(body), *self._check_keys(record)]
-        if body.opening.reward_budget > max_budget:
-            problems.append(f"reward_budget exceeds the {max_budget} that total_budget leaves")
+        problems = [*self._check_budget(record), *self._check_audits(body)]
+        counter = ReplayCounter(body, self._rounds)
+        counts = {
+            (item.shard.worker, item.round_number): counter.count_replays(item)
+            for item in body.evidence.audits
+        }
+        problems += self._fallback.add_round(
+            record, counts, counter.majority, follows_restore=follows_restore
+        )
+        problems += self._check_keys(record)
         self._add_awards(body)
-        problems += self._apply_transfers(body, [t for t in body.transfers if not t.refunded])
+        apply_transfers = functools.partial(self._apply_transfers, body, counts, counter.majority)
+        problems += apply_transfers([item for item in body.transfers if not item.refunded])
         problems += self._check_refunds(body, header.abandon_reason is not None)
-        problems += self._apply_transfers(body, [t for t in body.transfers if t.refunded])
+        problems += apply_transfers([item for item in body.transfers if item.refunded])
         self.amounts = +self.amounts
         has_prepaid = body.refund_inputs.prepaid_amounts
         if self._refunds is None and not (self.amounts or has_prepaid or header.abandon_reason):
@@ -145,8 +154,25 @@ class PendingAmounts:
         self._progress.reserved_amount = self._refunds.reserved_amount if self._refunds else 0
         return problems
 
+    def _check_budget(self, record: RoundRecord) -> Iterator[str]:
+        """Check the round's budget and its releases, and spend its rewards."""
+        header, opening, progress = record.header, record.body.opening, self._progress
+        parameters, budget = opening.parameters, opening.parameters.total_budget
+        max_budget = progress.compute_reward_budget(parameters)
+        if not budget:
+            yield from compare_values("reward_budget", opening.reward_budget, max_budget)
+        elif opening.reward_budget > max_budget:
+            yield f"reward_budget exceeds the {max_budget} that total_budget leaves"
+        progress.spent_amount += header.worker_reward + header.validator_reward
+        progress.add_round(parameters, header)
+        room = max(0, budget - progress.spent_amount - progress.reserved_amount) if budget else None
+        is_exact = not budget or not (self._has_lost_rounds or self._refunds is None)
+        yield from self._claims.check_releases(record.body, room, is_limit_exact=is_exact)
+
     def _check_keys(self, record: RoundRecord) -> Iterator[str]:
         body = record.body
+        yield from check_standings(self._established, record)
+        self._claims.add_claims(body, self._established.list_proven_keys())
         for key in sorted(self._ejected_keys.intersection(body.opening.validators)):
             yield f"validator {key} is drawn, although an earlier round ejected it"
         self._ejected_keys.update(result.key for result in body.validators if result.is_slashable)
@@ -171,13 +197,14 @@ class PendingAmounts:
         shared_count = sum(self.amounts[key] > sum(item.values()) for key, item in separate.items())
         return shared_count + sum(map(len, separate.values()))
 
-    def _apply_transfers(self, body: RoundBody, transfers: list[Transfer]) -> Iterator[str]:
+    def _apply_transfers(
+        self,
+        body: RoundBody,
+        replay_counts: Mapping[UpdateId, int],
+        majority: int,
+        transfers: list[Transfer],
+    ) -> Iterator[str]:
         number, parameters = body.opening.round_number, body.opening.parameters
-        counter = ReplayCounter(body, self._rounds)
-        replay_counts = {
-            (item.shard.worker, item.round_number): counter.count_replays(item)
-            for item in body.evidence.audits
-        }
         self._progress.add_transfers(transfers)
         for transfer in transfers:
             key, reason, vested = transfer.key, transfer.reason, transfer.vested
@@ -185,12 +212,13 @@ class PendingAmounts:
             remainder = (
                 pending + transfer.refunded + transfer.released - vested - transfer.forfeited
             )
-            self.amounts[key] = remainder
+            self.amounts[key], required_count = remainder, 0
             if remainder < 0 or (remainder and reason is TransferReason.AUDIT_FAILED):
                 yield f"{reason} moves {pending - remainder} of {key}, but {pending} is pending"
             elif transfer.refunded:
                 tranches.awards.append(RecordedAward(number, transfer.refunded, is_refund=True))
-            elif _is_release(transfer, number):
+            elif is_release(transfer, number):
+                required_count = parameters.first_audit_size
                 if amount := transfer.released - vested:
                     tranches.awards.append(RecordedAward(number, amount, is_refund=True))
             elif reason is TransferReason.AUDIT_WAIVED:
@@ -199,12 +227,13 @@ class PendingAmounts:
                 if remainder < later_amount:
                     yield f"the waiver of {key} vests pay of rounds after last_waived_round"
             elif reason is TransferReason.AUDIT_PASSED and transfer.audited_round < number:
-                required_count = tranches.apply_pass(number, parameters, pending, transfer)
-                count = replay_counts.get((key, transfer.audited_round), 0)
-                if required_count is None:
+                least_count = tranches.apply_pass(number, parameters, pending, transfer)
+                required_count = least_count or 0
+                if least_count is None:
                     yield f"no audit of {key} can vest {vested} of its pending {pending}"
-                elif count < min(required_count, counter.majority):
-                    yield f"the audit of {key} has {count} replays, expected {required_count}"
+            count = replay_counts.get((key, transfer.audited_round), 0)
+            if count < min(required_count, majority):
+                yield f"the audit of {key} has {count} replays, expected {required_count}"
             if remainder <= 0:
                 del self._tranches[key]
             elif remainder == sum(tranches.separate_amounts.values()):

@@ -24,7 +24,7 @@ from hearthline.operations.recomputation import (
 from hearthline.operations.record_checks import LedgerHistory, StoredRecord, find_stored_problems
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.committees.penalties import check_penalties
-from hearthline.protocol.committees.sample_checks import list_sample_targets
+from hearthline.protocol.committees.sample_checks import list_sample_targets, list_unsigned_facts
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.records import BatchId, PoolInfo, RoundBody, RoundRecord
@@ -134,8 +134,8 @@ class RoundVerifier:
         if stored.view.header.protocol_version == 1:
             return ["the signatures of the pool and of the committees, which version 1 lacks"]
         checks = [
-            "vested amounts, refunds, first audits, auditors drawn in earlier rounds "
-            "and total_budget; pass --first-round 1"
+            "vested amounts, releases, refunds, first audits, auditors drawn in earlier rounds, "
+            "standings, the lasting fallback and the budget; pass --first-round 1"
         ]
         if self._ledger is not None:
             checks = self._ledger.pending.list_skipped_checks()
@@ -144,6 +144,7 @@ class RoundVerifier:
             keys = frozen_answers.check_penalties(pool_id, stored.frozen).unchecked_keys
         else:
             keys = check_penalties(pool_id, stored.view).unchecked_keys
+            checks += list_unsigned_facts(stored.view.body)
         return checks + [f"the penalty of {key}, which no recorded vote shows" for key in keys]
 
     async def _check_slashes(self, body: RoundBody) -> None:

@@ -197,8 +197,6 @@ class PoolState(msgspec.Struct, kw_only=True):
                 return self._upgrade_protocol(entry)
             case entries.SkipRounds():
                 self._skip_rounds(entry.next_round_number)
-                # A lost round may have refuted a sample.
-                self.fallback.start_fallback(self.parameters, FallbackReason.RESTORE)
             case entries.SkipMixedBatches():
                 roots = (segment.held_out_root for segment in self.data[1:])
                 self.batch_usage.raise_used_counts(dict.fromkeys(roots, entry.batch_count))
@@ -320,6 +318,8 @@ class PoolState(msgspec.Struct, kw_only=True):
         first = max([self.final_round_number, *(last for _, last in self.lost_rounds)]) + 1
         if first < next_round_number:
             self.lost_rounds += ((first, next_round_number - 1),)
+            # A lost round may have refuted a sample.
+            self.fallback.start_fallback(self.parameters, FallbackReason.RESTORE)
 
     def _is_active(self, stake: Stake) -> bool:
         return stake.release_round is None and stake.amount >= self.parameters.minimum_stake

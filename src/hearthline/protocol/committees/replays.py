@@ -140,6 +140,7 @@ class RoundReplays:
 
     def discard_results(self) -> None:
         """Make the votes so far inconclusive, since they may rely on discarded suspensions."""
+        self._fall_back(self._registry.opening.fallback_reason)  # so may the audits that ended it
         for task in self._tasks.values():
             if isinstance(task, Audit):
                 task.discard_result()
@@ -209,8 +210,7 @@ class RoundReplays:
         return {
             key: task.build_dispute(sketch)
             for key, (verdict, sketch) in self._finished.items()
-            if verdict in (ReplayVerdict.DISPUTED, ReplayVerdict.REFUTED)
-            and isinstance(task := self._tasks[key], Sample)
+            if verdict.is_contradicted and isinstance(task := self._tasks[key], Sample)
         }
 
     def build_vote_evidence(self) -> tuple[AuditEvidence, ...]:

@@ -37,6 +37,21 @@ def list_sample_targets(body: RoundBody) -> list[AuditTarget]:
     ]
 
 
+def list_unsigned_facts(body: RoundBody) -> list[str]:
+    """Return what the round's sample depends on, and only the operator has observed."""
+    if not (samples := body.evidence.samples):
+        return []
+    plan = plan_samples(body.opening.parameters, len(body.opening.validators))
+    missing_count = sum(plan.auditor_count - len(item.reports) for item in samples if item.sketch)
+    late_count = sum(update.standing is Standing.LATE for update in body.updates)
+    counts = {
+        "replays of samples are missing because their auditors did not answer": missing_count,
+        "vetted keys reserved after the cutoff": late_count,
+        "keys reserved without committing": len(body.idle_slots),
+    }
+    return [f"that {count} {text}" for text, count in counts.items() if count]
+
+
 def _build_shard(body: RoundBody, sample: SampleEvidence) -> Shard:
     return Shard(sample.worker, derive_shard_seed(body.seed, sample.worker), sample.sequence_count)
 
@@ -82,11 +97,11 @@ class SampleChecker(AnswerChecker):
         shard = _build_shard(self._body, sample)
         input_digest = compute_audit_input_digest(self._opening.round_number, shard)
         self._check_signers(sample.reports, set(auditors), lambda _: input_digest)
+        shape = (1, AUDIT_VALUE_COUNT)
+        rows = [tuple(decode_report(item, shape)[0].tolist()) for item in sample.reports]
         for report in sample.reports:  # the check of the pay covers only the agreeing ones
             is_signed = is_signature_valid(self._pool_id, report)
             require_evidence(is_signed, f"the replay by {report.key} has an invalid signature")
-        shape = (1, AUDIT_VALUE_COUNT)
-        rows = [tuple(decode_report(item, shape)[0].tolist()) for item in sample.reports]
         size = None if sample.sketch is None else len(sample.sketch)
         require_evidence(
             size == (SKETCH_SIZE if update.reveal else None),

@@ -33,7 +33,7 @@ from hearthline.protocol.records import (
 from hearthline.protocol.rounds.established import count_accepted_sequences
 from hearthline.protocol.rounds.round import Round
 from hearthline.protocol.scoring.credit import Credit
-from hearthline.protocol.scoring.decisions import DeferralReason, FallbackReason
+from hearthline.protocol.scoring.decisions import FallbackReason
 from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rewards import (
@@ -166,8 +166,9 @@ def _settle_workers(
             target = AuditTarget(round_.number, shard, entry.sketch)
             if reward:
                 settlement.awards.append(Award(target, reward, undiluted - reward))
-            elif reason and (deferred or reason is DeferralReason.DISPUTED):
-                settlement.deferrals.append(Deferral(target, deferred, reason.is_failed_test))
+            elif deferred or (outcome.verdict and outcome.verdict.is_contradicted):
+                is_suspect = reason is not None and reason.is_failed_test
+                settlement.deferrals.append(Deferral(target, deferred, is_suspect))
         settlement.updates.append(result)
         settlement.encoded_updates.append(msgspec.Raw(encoded := msgspec.json.encode(result)))
         # The body's page faults then happen now. Its other fields are smaller than `updates`.

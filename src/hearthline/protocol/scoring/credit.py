@@ -36,7 +36,6 @@ _STANDING_REASONS = {
     Standing.UNDELIVERED: NoWeightReason.UNDELIVERED,
 }
 _REPRODUCED = (ReplayVerdict.PASSED, ReplayVerdict.CONFIRMED)
-_CONTRADICTED = (ReplayVerdict.DISPUTED, ReplayVerdict.REFUTED)
 
 
 class Credit(NamedTuple):
@@ -147,7 +146,7 @@ def compute_credit(
         return Credit(None, credit, -(-credit * MAX_WEIGHT // rules.max_credit))
     if verdict in _REPRODUCED:
         deferral_reason = None
-    elif verdict in _CONTRADICTED:
+    elif verdict and verdict.is_contradicted:
         deferral_reason = DeferralReason.DISPUTED
     elif deferral_reason is None and rules.min_excess is None and not standing.is_vetted:
         deferral_reason = DeferralReason.UNTESTED

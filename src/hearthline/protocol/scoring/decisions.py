@@ -28,6 +28,11 @@ class ReplayVerdict(StrEnum):
     REFUTED = "refuted"  # a sample: all its auditors agree on another result
     UNDECIDED = "undecided"  # too few auditors had answered when the update was scored
 
+    @property
+    def is_contradicted(self) -> bool:
+        """Whether an audit must settle the sample."""
+        return self in (ReplayVerdict.DISPUTED, ReplayVerdict.REFUTED)
+
 
 class DeferralReason(StrEnum):
     """Why an update is paid only after an audit of its key's deferred updates."""

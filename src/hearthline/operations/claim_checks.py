@@ -1,0 +1,85 @@
+"""Checks that an audit releases exactly the deferred rewards that it covers."""
+
+import itertools
+from collections import defaultdict
+from collections.abc import Iterator, Set
+
+from hearthline.operations.tranche_checks import RecordedAward
+from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.ledger.transfers import Transfer, TransferReason
+from hearthline.protocol.records import RoundBody
+
+
+def is_release(transfer: Transfer, round_number: int) -> bool:
+    """Return whether `transfer` closes the audit of a claim. Any other pass vests pending pay."""
+    is_pass = transfer.reason is TransferReason.AUDIT_PASSED
+    is_earlier = transfer.audited_round < round_number
+    return is_pass and is_earlier and bool(transfer.released or not transfer.vested)
+
+
+class ClaimHistory:
+    """Follows each key's claims. The records omit when a claim's audit opened or it expired."""
+
+    def __init__(self) -> None:
+        self._shared: defaultdict[PublicKey, list[RecordedAward]] = defaultdict(list)
+        self._disputed: defaultdict[PublicKey, dict[int, int]] = defaultdict(dict)  # by round
+        # By proven key: the last round whose claims may be gone. Any of another key's may be.
+        self._uncertain_rounds: dict[PublicKey, int] = {}
+        self._last_waived_round = 0
+
+    def check_releases(
+        self, body: RoundBody, max_amount: int | None, *, is_limit_exact: bool
+    ) -> Iterator[str]:
+        """Apply the round's releases, of which `total_budget` allows `max_amount`."""
+        number = body.opening.round_number
+        for transfer in (item for item in body.transfers if is_release(item, number)):
+            key, ends = transfer.key, []
+            for end, award_count, amount in self._list_tranches(transfer, number):
+                amount = amount if max_amount is None else min(amount, max_amount)
+                if not is_limit_exact:
+                    amount = min(amount, transfer.released)
+                vested = amount - amount // 2 if award_count > 1 else amount
+                if (transfer.released, transfer.vested) == (amount, vested):
+                    ends.append(end)
+            if not ends:
+                yield f"no claim of {key} releases {transfer.released} and vests {transfer.vested}"
+            elif self._disputed[key].pop(transfer.audited_round, None) is None:
+                del self._shared[key][: min(ends)]
+                if len(set(ends)) > 1:
+                    self._uncertain_rounds[key] = number
+            if max_amount is not None:
+                max_amount -= transfer.released
+
+    def add_claims(self, body: RoundBody, proven_keys: Set[PublicKey]) -> None:
+        """Add the round's claims. Those of `proven_keys` cannot expire with it."""
+        number, parameters = body.opening.round_number, body.opening.parameters
+        for update in body.updates:
+            if update.replay and update.replay.is_contradicted:
+                self._disputed[update.commit.key][number] = update.deferred_reward
+            elif update.deferred_reward:
+                award = RecordedAward(number, update.deferred_reward)
+                self._shared[update.commit.key].append(award)
+        for key in (audit.target.shard.worker for audit in body.audits if not audit.is_passed):
+            self._shared.pop(key, None)
+            self._disputed.pop(key, None)
+        rounds = self._uncertain_rounds
+        self._uncertain_rounds = {key: rounds.get(key, number - 1) for key in proven_keys}
+        self._last_waived_round = max(self._last_waived_round, parameters.last_waived_round)
+
+    def _list_tranches(self, transfer: Transfer, number: int) -> Iterator[tuple[int, int, int]]:
+        """Yield (end index, award count, amount) of each run of claims with the audited update."""
+        key, audited_round = transfer.key, transfer.audited_round
+        if audited_round in self._disputed[key]:
+            yield 0, 1, self._disputed[key][audited_round]
+            return
+        rounds = [award.round_number for award in self._shared[key]]
+        if audited_round not in rounds:
+            return
+        uncertain_round = self._uncertain_rounds.get(key, number)
+        if rounds[0] <= self._last_waived_round:
+            uncertain_round = number
+        totals = [0, *itertools.accumulate(award.amount for award in self._shared[key])]
+        index = rounds.index(audited_round)
+        for start, end in itertools.product(range(index + 1), range(index + 1, len(totals))):
+            if not start or rounds[start - 1] <= uncertain_round:
+                yield end, end - start, totals[end] - totals[start]
