@@ -80,6 +80,7 @@ class RandomHistory:
             state = pool.machine.pool
             if state.get_stop_reason() and not state.vesting.needs_audits:
                 return
+            state.ticket_bits = 0  # simulated workers would solve tickets at any price
             pool.propose_entry(entries.SetPaused(False))
             self._change_settings()
             self._start_round()

@@ -166,6 +166,9 @@ def test_views_keep_every_outcome(version, name):
         for item, update in zip(body["updates"], record.body.updates, strict=True):
             assert views.decode_update_result(json.dumps(item)) == update
             assert (update.weight, update.reward) == (item["weight"], item["reward"])
+            assert update.standing == "unrecorded"
+        assert record.header.paid_count is None
+        assert record.body.opening.newcomer_capacity == body["opening"]["capacity"]
         for item, result in zip(body["validators"], record.body.validators, strict=True):
             assert views.decode_validator_result(json.dumps(item)) == result
             assert (result.reward, result.slashed) == (item["reward"], item["slashed"])

@@ -83,7 +83,8 @@ def test_pending_pay_and_unfinished_audits_continue_and_verify(version, name):
     for record in records:
         balances.update({item.commit.key: item.reward for item in record.body.updates})
         for item in record.body.transfers:
-            balances[item.key] += item.refunded - item.vested - item.forfeited
+            released = getattr(item, "released", 0)
+            balances[item.key] += item.refunded + released - item.vested - item.forfeited
             assert not item.forfeited or item.key in false_keys
     assert not any(balances.values())
     paid_amount = sum(item.header.vested_amount + item.header.validator_reward for item in records)
@@ -92,6 +93,17 @@ def test_pending_pay_and_unfinished_audits_continue_and_verify(version, name):
     old_batches |= {item.body.step_batch for item in old_records}
     first = study.records[0].body
     assert old_batches.isdisjoint([*first.score_batches, first.step_batch])
+    encoded = [*history.records, *map(msgspec.json.encode, study.records)]
+    assert list_history_problems(history.genesis_json, encoded) == []
+
+
+def test_keys_that_passed_the_audit_of_a_full_shard_are_vetted():
+    history = read_history(4, "collusion")
+    vetted_keys = load_state(history.checkpoint)[1].state.established.list_audited_keys()
+    study, workers = continue_history(history), world.build_keys("worker", 60)
+    updates = study.run_round(dict.fromkeys(workers, HONEST_WORK)).body.updates
+    assert {item.commit.key for item in updates if item.standing == "eligible"} == vetted_keys
+    assert 0 < len(vetted_keys) < len(updates)
     encoded = [*history.records, *map(msgspec.json.encode, study.records)]
     assert list_history_problems(history.genesis_json, encoded) == []
 

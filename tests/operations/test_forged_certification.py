@@ -286,6 +286,7 @@ def test_dispute_needs_the_margin_of_a_penalty(history):
     [
         (FIRST, Standing.UNVETTED, Standing.ELIGIBLE, "is eligible, expected unvetted"),
         (FIRST, Standing.UNVETTED, Standing.LATE, "is late, expected unvetted"),
+        (FIRST, Standing.UNVETTED, Standing.UNRECORDED, "no recorded standing"),
         (FIRST, Standing.UNVETTED, Standing.REFERENCE, "contradicts reference_workers"),
         (DISPUTED, Standing.ELIGIBLE, Standing.UNVETTED, "is unvetted, expected eligible"),
         (DISPUTED, Standing.ELIGIBLE, Standing.UNDELIVERED, "is undelivered, expected eligible"),

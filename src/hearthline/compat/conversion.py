@@ -7,16 +7,19 @@ default. `_EXCEPTIONS` supplies any field for which that is wrong.
 import copy
 import functools
 from collections.abc import Callable, Iterator, MutableMapping
+from types import SimpleNamespace
 from typing import Any, TypeVar, cast
 
 import msgspec
 from msgspec import UNSET, inspect
+from msgspec.structs import asdict
 
-from hearthline.compat.v4 import batch_usage, ledger, parameters
+from hearthline.compat.v4 import batch_usage, ledger, messages, parameters, records
 from hearthline.compat.v4 import state as frozen_state
 from hearthline.protocol.machine import VERSIONS_PER_ROUND
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import PoolState
+from hearthline.protocol.scoring.decisions import Standing
 
 T = TypeVar("T")
 
@@ -33,6 +36,11 @@ _EXCEPTIONS: dict[type, Callable[[Any], dict[str, object]]] = {
     },
     # The auditors have signed their reports under the old rules, so the audit starts again.
     ledger.PendingAccount: lambda account: {"progress": UNSET},
+    ledger.WorkerStanding: lambda standing: {"is_vetted": standing.has_passed_full_shard},
+    records.RoundOpening: lambda opening: {"newcomer_capacity": opening.capacity},
+    records.UpdateResult: lambda update: {"standing": Standing.UNRECORDED},
+    records.RoundBody: lambda body: {"challenge": _extend_challenge(body)},
+    messages.LeafEvidence: lambda leaf: {"screened_count": len(leaf.update_indexes)},
 }
 
 _inspect_type = functools.cache(inspect.type_info)
@@ -57,6 +65,16 @@ def upgrade_state(state: frozen_state.PoolState) -> PoolState:
 def remove_dropped_settings(table: MutableMapping[str, Any]) -> list[str]:
     """Delete the settings that only versions 2 to 4 define from `table`; return their names."""
     return list(_remove_dropped(table, parameters.Parameters, Parameters))
+
+
+def _extend_challenge(body: records.RoundBody) -> SimpleNamespace:
+    """Return the challenge of `body` with the fields that the live rules have added."""
+    rules = SimpleNamespace(
+        **asdict(body.challenge.rules),
+        is_training_open=body.opening.procedure.mode == "open",
+        max_weighted_credit=body.challenge.rules.max_credit,
+    )
+    return SimpleNamespace(seed=body.challenge.seed, rules=rules)
 
 
 def _remove_dropped(table: Any, frozen_type: Any, live_type: Any) -> Iterator[str]:

@@ -19,6 +19,10 @@ from hearthline.protocol.version import PROTOCOL_VERSION
 T = TypeVar("T")
 
 
+class _UpdateFields(msgspec.Struct):
+    standing: str | None = None  # a result has no version, but only version 5 has this
+
+
 def decode_record(data: Json) -> RoundRecord:
     """Decode a stored record."""
     return _decode_view(data, RoundRecord, version_1.decode_record)
@@ -36,20 +40,17 @@ def decode_opening(data: Json) -> RoundOpening:
 
 def decode_update_result(data: Json) -> UpdateResult:
     """Decode one stored element of `RoundBody.updates`."""
-    return _decode_result(data, UpdateResult, version_1.decode_update_result)
+    if msgspec.json.decode(data, type=_UpdateFields).standing is None:
+        return convert_value(version_1.decode_update_result(data), UpdateResult)
+    return msgspec.json.decode(data, type=UpdateResult)
 
 
 def decode_validator_result(data: Json) -> ValidatorResult:
     """Decode one stored element of `RoundBody.validators`."""
-    return _decode_result(data, ValidatorResult, version_1.decode_validator_result)
-
-
-def _decode_result(data: Json, live_type: type[T], decode_frozen: Callable[[Json], Any]) -> T:
-    """A result has no version. An earlier one that fits `live_type` must have the same meaning."""
     try:
-        return msgspec.json.decode(data, type=live_type)
-    except msgspec.ValidationError:
-        return convert_value(decode_frozen(data), live_type)
+        return msgspec.json.decode(data, type=ValidatorResult)
+    except msgspec.ValidationError:  # of version 1; the later ones have the same meaning
+        return convert_value(version_1.decode_validator_result(data), ValidatorResult)
 
 
 def _decode_view(data: Json, live_type: type[T], decode_frozen: Callable[[Json], Any]) -> T:

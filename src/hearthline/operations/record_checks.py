@@ -116,6 +116,9 @@ def find_stored_problems(
         frozen_previous = previous.frozen if previous else None
         yield from frozen_checks.find_problems(genesis_json, stored.frozen, frozen_previous)
         return
+    if Standing.UNRECORDED in body.list_standings().values():
+        yield "a key has no recorded standing"
+        return
     inherited = _compute_inheritance(genesis_json, previous)
     yield from _check_inheritance(genesis, record, previous.view if previous else None, inherited)
     yield from _check_opening(genesis.model, record)

@@ -247,7 +247,7 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     commit_count: int
     reveal_count: int
     accepted_count: int  # updates with weight
-    paid_count: int = 0  # updates with a reward, with or without weight
+    paid_count: int | None = None  # updates with a reward; None in a round before version 5
     deferred_count: int = 0
     fallback_reason: FallbackReason | None = None  # set if that took an eligible update's weight
     jury_count: int

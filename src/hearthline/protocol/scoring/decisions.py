@@ -11,11 +11,12 @@ class Standing(StrEnum):
     UNDELIVERED = "undelivered"  # vetted, but it revealed nothing for its previous reservation
     ELIGIBLE = "eligible"  # vetted, and in the population from which the sample is drawn
     REFERENCE = "reference"
+    UNRECORDED = "unrecorded"  # only in the view of a round before version 5
 
     @property
     def is_vetted(self) -> bool:
         """Whether the key has passed an audit, or the operator has named it."""
-        return self is not Standing.UNVETTED
+        return self not in (Standing.UNVETTED, Standing.UNRECORDED)
 
 
 class ReplayVerdict(StrEnum):
