@@ -88,7 +88,6 @@ def test_valid_history_has_no_violation():
         ),
         ("P6/attacker-paid", events.CommitAttempt, WORKER, {"label": "noise"}),
         ("P6/attacker-paid", events.CommitAttempt, WORKER, {"label": "stolen-commitment"}),
-        ("P6/attacker-vested", events.CommitAttempt, {"worker_index": 0}, {"label": "backdoor"}),
         ("disputes/honest-convicted", events.ValidatorOutcome, {}, {"suspension_reason": "lied"}),
         ("disputes/honest-convicted", events.ValidatorOutcome, {}, {"slashed": 1}),
         ("disputes/wrong-measurement", events.Recomputation, {}, {"errors": ["score differs"]}),
@@ -119,6 +118,13 @@ def test_corrupted_header_breaks_rule(expected_rule, changes):
         events.FinalRound, {"header": header}, {"header": replace(header, **changes)}
     )
     assert rules == {expected_rule, "P2/header-changed"}
+
+
+def test_weight_and_vested_pay_for_a_key_that_always_cheats_break_p6():
+    rules = find_rules(events.CommitAttempt, {"worker_index": 0}, {"label": "backdoor"})
+    assert rules == {"P6/attacker-merged", "P6/attacker-vested"}
+    selector = {"round_number": 1, "worker_index": 3}
+    assert "P6/attacker-merged" in find_rules(events.ResultRead, selector, {"weight": 1})
 
 
 def test_forfeiture_of_an_honest_key_breaks_p6():

@@ -50,6 +50,7 @@ def build_header(round_number, previous_digest):
         commit_count=7,
         reveal_count=7,
         accepted_count=6,
+        paid_count=6,
         jury_count=1,
         worker_reward=6 * REWARD,
         validator_reward=70,

@@ -34,6 +34,7 @@ from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.timing import MAX_CLOCK_SKEW_MS
 from hearthline.bench.watcher import compute_position
 from hearthline.bench.workers.behavior import HONEST, NOISE, UNPAID_LABELS
+from hearthline.protocol.committees.sample_rules import plan_samples
 from hearthline.protocol.records import Phase, compute_header_digest
 
 _SEAT_IMBALANCE_FACTOR = 1.25  # of `evaluation_budget`, which assumes equally many seats
@@ -140,7 +141,7 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
     number = final.header.round_number
     commits = {event.worker_index: event for event in history.select_events(CommitAttempt, number)}
     reveals = {event.worker_index: event for event in history.select_events(RevealAttempt, number)}
-    unpaid_labels = {NOISE, *TAMPERINGS, *(UNPAID_LABELS if final.has_shard_test else ())}
+    is_replayed = history.plan.scenario.build_parameters().training.mode == "replayed"
     for result in history.select_events(ResultRead, number):
         commit, reveal = commits.get(result.worker_index), reveals.get(result.worker_index)
         if commit is None or not (result.weight or result.reward):
@@ -148,6 +149,9 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
         if reveal is None or {commit.outcome, reveal.outcome} - {ACKNOWLEDGED, UNANSWERED}:
             description = f"the accepted update of worker {result.worker_index}"
             yield Violation("P1/refused-accepted", f"{description} was refused or never sent")
+        is_tested = final.has_shard_test and result.is_screened
+        must_fail = is_tested or (is_replayed and not result.is_vetted)
+        unpaid_labels = {NOISE, *TAMPERINGS, *(UNPAID_LABELS if must_fail else ())}
         if commit.label in unpaid_labels and not _is_within_extension(history, reveal):
             message = f"worker {result.worker_index} ({commit.behavior}) earned {result.reward}"
             yield Violation("P6/attacker-paid", message)
@@ -162,6 +166,8 @@ def _check_totals(history: History, final: FinalRound) -> Iterator[Violation]:
     for field, observed in {
         "reveal_count": sum(result.digest is not None for result in results),
         "accepted_count": sum(result.weight > 0 for result in results),
+        "paid_count": sum(result.reward > 0 for result in results),
+        "released_amount": sum(result.released for result in results),
         "worker_reward": sum(result.reward for result in results),
         "vested_amount": sum(result.vested for result in results),
         "forfeited_amount": sum(result.forfeited for result in results),
@@ -194,8 +200,11 @@ def _check_evaluations(history: History, final: FinalRound) -> Iterator[Violatio
     factor = min(_MAX_SCORING_FACTOR, _SEAT_IMBALANCE_FACTOR + repeated_share)
     loss_vote_count = len(parameters.step_candidates) + 2  # with step 0 and the evaluation set
     scoring_limit = factor * parameters.scoring.evaluation_budget + loss_vote_count
-    # In-round audits have up to twice the budget, and a replay of the last round may continue.
-    replay_count = 3 * parameters.replays_per_validator + 1
+    # The round's own shards get the larger of the sample and a second budget, and a third replaces
+    # absent auditors. A replay of the last round may continue.
+    plan, budget = plan_samples(parameters, scenario.validators), parameters.replays_per_validator
+    sample_share = -(-plan.sample_count * plan.auditor_count // scenario.validators)
+    replay_count = 2 * budget + max(budget, sample_share) + 1
     replay_limit = replay_count * final.evaluations_per_replay
     for usage in history.select_events(ValidatorUsage, number):
         if (count := usage.replay_evaluation_count) is None:
@@ -262,7 +271,7 @@ def _check_balances(history: History) -> Iterator[Violation]:
     pending: Counter[int] = Counter()
     for result in history.select_events(ResultRead):
         vested[result.worker_index] += result.vested
-        pending[result.worker_index] += result.reward + result.refunded
+        pending[result.worker_index] += result.reward + result.refunded + result.released
         pending[result.worker_index] -= result.vested + result.forfeited
     for balance in history.select_events(BalanceRead):
         index = balance.worker_index
@@ -276,7 +285,7 @@ def _check_balances(history: History) -> Iterator[Violation]:
 
 
 def _check_vesting(history: History) -> Iterator[Violation]:
-    """A key that never trains honestly vests nothing, and one that always does forfeits nothing."""
+    """A key that always cheats is never merged or paid, and an honest one forfeits nothing."""
     if history.plan.scenario.build_parameters().training.mode == "open":
         return
     labels = defaultdict(set)
@@ -292,6 +301,9 @@ def _check_vesting(history: History) -> Iterator[Violation]:
         if result.vested and HONEST not in key_labels:
             message = f"{description} ({min(key_labels)}) vested {result.vested}"
             yield Violation("P6/attacker-vested", message)
+        if result.weight and HONEST not in key_labels:
+            message = f"{description} ({min(key_labels)}) has weight {result.weight}"
+            yield Violation("P6/attacker-merged", message)
         if result.forfeited and key_labels == {HONEST}:
             yield Violation("P6/honest-forfeited", f"{description} forfeited {result.forfeited}")
 

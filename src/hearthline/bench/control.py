@@ -19,6 +19,8 @@ from hearthline.bench.workload import TRAINING_TIME_FACTOR
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
 from hearthline.protocol.committees.costs import count_replay_tokens
+from hearthline.protocol.committees.replays import VOTE_BUDGET_PERCENT, count_vote_replays
+from hearthline.protocol.committees.sample_rules import plan_samples
 from hearthline.protocol.crypto import PublicKey, get_public_key, sign_message
 from hearthline.protocol.entries import (
     OperatorEntry,
@@ -26,6 +28,7 @@ from hearthline.protocol.entries import (
     RetireValidator,
     SetParameters,
     SetPaused,
+    build_vetting_entries,
 )
 from hearthline.protocol.messages import PayoutAddress
 from hearthline.protocol.parameters import Parameters
@@ -41,8 +44,13 @@ def compute_commit_window_ms(scenario: Scenario, parameters: Parameters, trainin
     """Return a commit window for load generators that train for `training_ms` without audits."""
     factor = TRAINING_TIME_FACTOR
     if not scenario.in_round_audits:  # validators then replay on the same cores in this window
-        replays_per_key = scenario.validators * parameters.replays_per_validator / scenario.workers
-        factor += _REPLAY_TIME_SHARE * min(parameters.first_audit_size, replays_per_key)
+        plan = plan_samples(parameters, scenario.validators)
+        budget = scenario.validators * parameters.replays_per_validator
+        own_count = max(budget * VOTE_BUDGET_PERCENT // 100, plan.sample_count * plan.auditor_count)
+        vote_size = count_vote_replays(parameters, scenario.validators)
+        replays_per_key = min(parameters.first_audit_size, budget / scenario.workers)
+        replays_per_key += min(vote_size, own_count / scenario.workers)
+        factor += _REPLAY_TIME_SHARE * replays_per_key
     window_ms = round(training_ms * factor) + COMMIT_MARGIN_MS + parameters.reveal_window_ms // 12
     return window_ms * 100 // (100 - parameters.draw_percent)
 
@@ -102,6 +110,9 @@ class RunControl:
         """The genesis record has no validators, so no round opens before these entries."""
         deposits = self._build_deposits(self._plan.derive_validator_keys(1))
         await self._append_entries([SetPaused(True), *deposits])
+        indexes = range(self._plan.honest_worker_count if self._plan.scenario.vetted else 0)
+        for entry in build_vetting_entries([self._plan.derive_worker_key(i) for i in indexes]):
+            await self._append_entries([entry])
         training_ms = max(await self.wait_for_barrier("ready"))
         scenario, parameters = self._plan.scenario, self._parameters
         time_ms = max(parameters.evaluation_time_ms, round(scenario.evaluation_floor_s * 1000))

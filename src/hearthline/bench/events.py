@@ -68,6 +68,11 @@ class ResultRead(_Event, frozen=True):
     vested: int = 0  # of the rewards of this and earlier rounds
     forfeited: int = 0
     refunded: int = 0
+    released: int = 0
+    deferral_reason: str | None = None
+    no_weight_reason: str | None = None
+    is_vetted: bool = False
+    is_screened: bool = True
 
 
 class BalanceRead(_Event, frozen=True):

@@ -74,9 +74,10 @@ def _check_pool_limits(
         raise HearthlineError(
             f"rounds is {scenario.rounds}, but the held-out data serves {max_rounds}"
         )
-    if (capacity := compute_newcomer_capacity(*arguments)) < scenario.workers + REFERENCE_COUNT:
+    unvetted_count = scenario.attacker_count if scenario.vetted else scenario.workers
+    if (capacity := compute_newcomer_capacity(*arguments)) < unvetted_count:
         report_message(
-            f"{scenario.validators} validators admit {capacity} keys per round; "
+            f"{scenario.validators} validators admit {capacity} unvetted keys per round; "
             "the others will be refused with pool_full"
         )
 

@@ -12,7 +12,7 @@ from hearthline.bench.watcher import PoolWatcher, watch_pool
 from hearthline.client.assets import AssetCache
 from hearthline.client.concurrency import run_concurrently
 from hearthline.model.network import Network
-from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
+from hearthline.model.scorer import ScoringRequest, UpdateScorer, compute_batch_gradient
 from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge import compute_mean
@@ -60,7 +60,7 @@ async def _recompute_measurements(
     round_number, rules = body.opening.round_number, body.challenge.rules
     rng = context.plan.create_rng("recomputation", round_number)
     sample = [
-        (result.commit, result.reveal, result.measurement)
+        (result.commit, result.reveal, result.measurement, result.is_screened)
         for result in body.updates
         if result.reveal and result.measurement
         if rng.random() < context.plan.scenario.audit_fraction
@@ -74,9 +74,9 @@ async def _recompute_measurements(
     update_count, max_ratio, errors = 0, 0.0, []
     scorer_lock = asyncio.Lock()
 
-    async def compare_update(update: tuple[Signed[Commit], Reveal, Measurement]) -> None:
+    async def compare_update(update: tuple[Signed[Commit], Reveal, Measurement, bool]) -> None:
         nonlocal update_count, max_ratio
-        commit, reveal, recorded = update
+        commit, reveal, recorded, is_screened = update
         try:
             data = await watcher.storage.fetch_final_update(reveal)
         except RefusedError as error:
@@ -85,7 +85,8 @@ async def _recompute_measurements(
         seed = derive_shard_seed(body.seed, commit.key)
         shard = Shard(commit.key, seed, commit.body.sequence_count)
         async with scorer_lock:
-            measurement = await asyncio.to_thread(scorer.measure_update, shard, data)
+            request = ScoringRequest(shard, np.frombuffer(data, np.uint8), None, is_screened)
+            ((measurement, _),) = await asyncio.to_thread(scorer.score_updates, [request])
         update_count += 1
         rows = (Measurement._fields, recorded, measurement, tolerances)
         for field, value, expected, tolerance in zip(*rows, strict=True):

@@ -109,6 +109,9 @@ def _summarize_round(history: History, final: FinalRound) -> Report:
         "evaluation_loss": header.evaluation_loss and header.evaluation_loss / LOSS_SCALE,
         "step": header.step,
         "accepted_count": header.accepted_count,
+        "paid_count": header.paid_count,
+        "deferred_count": header.deferred_count,
+        "fallback_reason": header.fallback_reason,
         "jury_count": header.jury_count,
         "commit_count": header.commit_count,
         "has_shard_test": final.has_shard_test,
@@ -225,16 +228,24 @@ def _summarize_behaviors(
         name: {
             "count": len(results),
             "paid_count": sum(result.reward > 0 for result in results),
+            "weighted_count": sum(result.weight > 0 for result in results),
             "vested_count": sum(result.vested > 0 for result in results),
             "forfeited_count": sum(result.forfeited > 0 for result in results),
+            "weight": sum(result.weight for result in results),
             "reward": sum(result.reward for result in results),
             "vested": sum(result.vested for result in results),
             "forfeited": sum(result.forfeited for result in results),
-            "zero_reasons": dict(Counter(filter(None, map(_get_zero_reason, results)))),
+            "zero_reasons": _count_reasons(map(_get_zero_reason, results)),
+            "deferral_reasons": _count_reasons(item.deferral_reason for item in results),
+            "no_weight_reasons": _count_reasons(item.no_weight_reason for item in results),
             "refusals": dict(refusals[name]),
         }
         for name, results in sorted(groups.items())
     }
+
+
+def _count_reasons(reasons: Iterable[str | None]) -> dict[str, int]:
+    return dict(Counter(filter(None, reasons)))
 
 
 def _get_zero_reason(result: ResultRead) -> str | None:

@@ -17,6 +17,7 @@ def summarize_statement(
         vested=sum(transfer.vested for transfer in statement.transfers),
         forfeited=sum(transfer.forfeited for transfer in statement.transfers),
         refunded=sum(transfer.refunded for transfer in statement.transfers),
+        released=sum(transfer.released for transfer in statement.transfers),
     )
     if (result := statement.result) is None:
         return read
@@ -27,4 +28,8 @@ def summarize_statement(
         zero_reason=result.zero_reason,
         weight=result.weight,
         reward=result.reward,
+        deferral_reason=result.deferral_reason,
+        no_weight_reason=result.no_weight_reason,
+        is_vetted=result.standing.is_vetted,
+        is_screened=result.is_screened,
     )

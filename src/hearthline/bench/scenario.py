@@ -118,6 +118,7 @@ class Scenario(_Section, frozen=True, kw_only=True):
     reveal_window_s: Seconds | None = None
     evaluation_floor_s: Seconds = 0.0
     in_round_audits: bool = False  # sizes the audit budget and the reveal window for every update
+    vetted: bool = False  # the operator vets the honest keys before round 1
 
     attackers: Fraction = 0.0
     attacker_mix: dict[str, Annotated[float, Meta(gt=0)]] = msgspec.field(default_factory=dict)

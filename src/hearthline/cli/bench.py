@@ -25,7 +25,9 @@ _ROUND_COLUMNS = {
     "Deadline to final (s)": "deadline_to_final_s",
     "Reveal p99 (s)": "reveal_ack_p99_s",
     "Evaluations": "max_evaluations_per_validator",
-    "Accepted": "accepted_count",
+    "Paid": "paid_count",
+    "Merged": "accepted_count",
+    "Fallback": "fallback_reason",
     "Juries": "jury_count",
     "Loss drop": "held_out_loss_drop",
 }
@@ -49,6 +51,9 @@ def run_bench(
     ] = None,
     scoring: Annotated[str | None, Option(metavar="exact|bounded", help="Scoring mode.")] = None,
     attackers: Annotated[float | None, Option(help="Share of keys that attack.")] = None,
+    vetted: Annotated[
+        bool | None, Option("--vetted/--no-vetted", help="Vet the honest keys before round 1.")
+    ] = None,
     colluding: Annotated[float | None, Option(help="Share of validators that collude.")] = None,
     paused: Annotated[float | None, Option(help="Share of validators paused each round.")] = None,
     burst: Annotated[

@@ -1,5 +1,6 @@
 """Log entries. The operator's node that receives a signed message verifies it first."""
 
+from collections.abc import Sequence
 from typing import Annotated
 
 import msgspec
@@ -13,6 +14,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import ModelBuildInputs
 
 MAX_REASON_LENGTH = 500
+_VETTED_KEYS_PER_ENTRY = 5000
 
 Interval = tuple[Count, Count]  # the first and the last pool time
 
@@ -156,6 +158,12 @@ class VetWorkers(LogEntry, frozen=True):
     """Vet `keys` without an audit, for their next reservations. A vetted key is ignored."""
 
     keys: tuple[PublicKey, ...]
+
+
+def build_vetting_entries(keys: Sequence[PublicKey]) -> list[VetWorkers]:
+    """Return entries that vet `keys`, each of which fits one request."""
+    starts = range(0, len(keys), _VETTED_KEYS_PER_ENTRY)
+    return [VetWorkers(tuple(keys[start : start + _VETTED_KEYS_PER_ENTRY])) for start in starts]
 
 
 class AddData(LogEntry, frozen=True):

@@ -46,21 +46,19 @@ def list_audit_queue(
     blocked_ids = _find_blocked_accounts(ledger.accounts)
     ids = [item for item in accounts if item not in blocked_ids]
     due_ids = [item for item in ids if accounts[item].retry_round <= number]
-    disputed_ids, main_ids, suspect_ids = [], [], []
-    for account_id in sorted(due_ids or ids, key=get_priority, reverse=True):
-        account = accounts[account_id]
-        if account.dispute:
-            disputed_ids.append(account_id)
-        elif account.is_suspect and not account.in_audit and get_key(account_id) not in proven_keys:
-            suspect_ids.append(account_id)
-        else:
-            main_ids.append(account_id)
+    ranking = sorted(due_ids or ids, key=get_priority, reverse=True)
+    disputed_ids = [item for item in ranking if accounts[item].dispute]
     disputed_ids.sort(key=lambda item: _rank_dispute(accounts[item]), reverse=True)
     margin = SETTLEMENT_DRAW_FACTOR * compute_settlement_margin(opening.parameters)
     count = compute_audits_per_round(opening.parameters, len(opening.validators), margin)
-    count = max(1, count // _DISPUTE_BUDGET_DIVISOR)
-    queue = _interleave_queue(accounts, main_ids, number)
-    return [*disputed_ids[:count], *queue, *disputed_ids[count:], *suspect_ids]
+    first_ids = dict.fromkeys(disputed_ids[: max(1, count // _DISPUTE_BUDGET_DIVISOR)])
+    main_ids: list[AccountId] = []
+    suspect_ids: list[AccountId] = []
+    for account_id in (item for item in ranking if item not in first_ids):
+        account = accounts[account_id]
+        is_suspect = account.is_suspect and get_key(account_id) not in proven_keys
+        (suspect_ids if is_suspect and not account.in_audit else main_ids).append(account_id)
+    return [*first_ids, *_interleave_queue(accounts, main_ids, number), *suspect_ids]
 
 
 def _rank_dispute(claim: PendingAccount) -> tuple[bool, int, bool]:
