@@ -21,7 +21,7 @@ def measure_worker(pool, state):
 
 
 def measure_validator(pool, state, submission, workers_per_validator):
-    study_round = StudyRound(pool, state, StudySettings(commit_count=400 * workers_per_validator))
+    study_round = StudyRound(pool, state, StudySettings(screened_count=400 * workers_per_validator))
     shard, network = study_round.get_shard(submission), pool.network
     update_count = workers_per_validator * pool.parameters.committee_size
     network.token_count, start_s = 0, time.process_time()

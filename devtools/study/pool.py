@@ -8,6 +8,7 @@ from tempfile import TemporaryDirectory
 import numpy as np
 from numpy.typing import NDArray
 
+from devtools.study.ledger import StudyLedger
 from hearthline.bench.workers.behavior import PastRound
 from hearthline.client.assets import link_base_directory
 from hearthline.model.adapter import Adapter
@@ -42,6 +43,7 @@ class StudyPool:
     evaluation_tokens: Tokens  # the pool's public evaluation set
     test_tokens: Tokens  # held-out sequences that no round uses
     secret: bytes
+    added_segment_count: int = 0  # whose text is part of `training_set` and `held_out_tokens`
 
     def draw_batches(self, seed: Seed, batch_count: int) -> list[Tokens]:
         """Draw disjoint held-out batches. Unlike a pool, a study reuses rows in later rounds."""
@@ -60,6 +62,7 @@ class StudyState:
     schedule: ScheduleState = field(default_factory=ScheduleState)
     velocity: NDArray[np.int32] | None = None
     history: tuple[PastRound, ...] = ()
+    ledger: StudyLedger = field(default_factory=StudyLedger)  # a round changes only its own copy
 
 
 def load_study(directory: PoolDirectory) -> tuple[StudyPool, StudyState]:

@@ -2,14 +2,12 @@
 
 from collections.abc import Sequence
 
-from msgspec.structs import replace
-
 from devtools.study.pool import StudyPool, StudyState
 from devtools.study.results import RoundOutcome, UpdateOutcome
-from hearthline.protocol.committees.records import Evidence
-from hearthline.protocol.crypto import Seed, Signed, hash_tagged
+from hearthline.protocol.committees.records import AuditResult, Evidence
+from hearthline.protocol.crypto import PublicKey, Seed, Signed, hash_tagged
 from hearthline.protocol.genesis import BlobRef, DataSegment
-from hearthline.protocol.messages import Commit
+from hearthline.protocol.messages import Commit, Reveal
 from hearthline.protocol.records import (
     Deadlines,
     RoundBody,
@@ -18,8 +16,8 @@ from hearthline.protocol.records import (
     RoundOpening,
     UpdateResult,
 )
-from hearthline.protocol.scoring.rules import compute_capacity
-from hearthline.protocol.shards import Shard
+from hearthline.protocol.scoring.decisions import Standing
+from hearthline.protocol.scoring.rules import compute_newcomer_capacity
 from hearthline.protocol.training.schedule import compute_procedure
 
 _NO_BLOB = BlobRef("", 0)
@@ -30,6 +28,9 @@ def build_opening(
     pool: StudyPool, state: StudyState, round_seed: Seed, validator_count: int
 ) -> RoundOpening:
     """Return the opening of the round that starts from `state`."""
+    validators = tuple(f"{index:064x}" for index in range(validator_count))
+    sequence_counts = (pool.training_set.sequence_count, *pool.added_segment_count * [0])
+    spec, fallback = pool.network.spec, state.ledger.fallback
     return RoundOpening(
         round_number=state.round_number,
         previous_digest="",
@@ -38,11 +39,14 @@ def build_opening(
         public_seed=hash_tagged("public-seed", round_seed),
         seed_digest="",
         deadlines=_NO_DEADLINES,
-        capacity=compute_capacity(pool.network.spec, pool.parameters, validator_count),
+        capacity=pool.parameters.max_workers,
+        newcomer_capacity=compute_newcomer_capacity(spec, pool.parameters, validator_count),
+        fallback_reason=state.ledger.get_fallback_reason(),
+        excluded_auditors=fallback.list_excluded_indexes(validators),
         ticket_bits=0,
         reward_budget=pool.parameters.round_reward,
-        validators=("",) * validator_count,
-        data=(DataSegment(_NO_BLOB, pool.training_set.sequence_count, "", "", 0),),
+        validators=validators,
+        data=tuple(DataSegment(_NO_BLOB, count, "", "", 0) for count in sequence_counts),
         parameters=pool.parameters,
         reference=state.reference,
         schedule=state.schedule,
@@ -52,15 +56,18 @@ def build_opening(
 
 def build_body(
     opening: RoundOpening,
+    seed: Seed,
     challenge: RoundChallenge,
-    references: Sequence[tuple[Shard, UpdateOutcome]],
+    outcomes: Sequence[UpdateOutcome],
+    audits: list[AuditResult],
+    idle_slots: tuple[tuple[PublicKey, Standing], ...] = (),
 ) -> RoundBody:
-    """Return a body with only the updates of the reference workers."""
-    keys = tuple(shard.worker for shard, _ in references)
+    """Return the body of the round of `opening`, without transfers."""
+    number = opening.round_number
     updates = [
         UpdateResult(
-            commit=Signed(Commit(opening.round_number, "", shard.sequence_count), shard.worker, ""),
-            reveal=None,
+            commit=Signed(Commit(number, "", outcome.sequence_count), outcome.key, ""),
+            reveal=Reveal(number, "", 0, "", ""),
             arrival_ms=None,
             measurement=outcome.measurement,
             has_false_row=outcome.has_false_row,
@@ -69,21 +76,27 @@ def build_body(
             credit=outcome.credit,
             weight=outcome.weight,
             reward=outcome.reward,
+            standing=outcome.standing,
+            is_screened=outcome.is_screened,
+            replay=outcome.verdict,
+            deferral_reason=outcome.deferral_reason,
+            deferred_reward=outcome.deferred_reward,
         )
-        for shard, outcome in references
+        for outcome in outcomes
     ]
     return RoundBody(
-        opening=replace(opening, parameters=replace(opening.parameters, reference_workers=keys)),
-        seed="",
+        opening=opening,
+        seed=seed,
         challenge=challenge,
         score_batches=(),
         step_batch=None,
         updates=updates,
         validators=[],
         juries=[],
-        audits=[],
+        audits=audits,
         transfers=[],
         evidence=Evidence(),
+        idle_slots=idle_slots,
     )
 
 

@@ -1,18 +1,25 @@
 """One simulated round: the product's pure functions, without network or committees."""
 
+import copy
+import itertools
+from collections import defaultdict
 from collections.abc import Iterator, Sequence
 from dataclasses import replace
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from devtools.study.ledger import StudyLedger
 from devtools.study.parallel import map_forked
 from devtools.study.pool import StudyPool, StudyState
 from devtools.study.records import build_body, build_header, build_opening
+from devtools.study.replays import StudyReplays
 from devtools.study.results import RoundOutcome, UpdateOutcome
 from devtools.study.scorer import RoundScorer
 from devtools.study.settings import AcceptedUpdates, Cohort, StudySettings
+from devtools.study.workers import Assignment, assign_work, list_standings
 from hearthline.bench.workers.behavior import (
     HONEST,
     BehaviorContext,
@@ -34,14 +41,15 @@ from hearthline.protocol.arithmetic.previews import encode_preview, has_previews
 from hearthline.protocol.arithmetic.sketch import compute_sketch, is_sketch_close
 from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.crypto import PublicKey, derive_seed, hash_tagged
+from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.records import RoundChallenge, derive_challenge_seed
-from hearthline.protocol.scoring.baseline import compute_baseline
+from hearthline.protocol.rounds.screening import select_screened_indexes
 from hearthline.protocol.scoring.credit import compute_credit
-from hearthline.protocol.scoring.duplicates import DuplicateWeights
-from hearthline.protocol.scoring.measurements import LOSS_SCALE, Baseline
+from hearthline.protocol.scoring.decisions import Standing
+from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from hearthline.protocol.scoring.reference import compute_next_reference
-from hearthline.protocol.scoring.rewards import compute_paid_credits, compute_rewards
-from hearthline.protocol.scoring.rules import compute_rules
+from hearthline.protocol.scoring.rewards import PayInput, compute_worker_rewards
+from hearthline.protocol.scoring.rules import compute_rules, compute_vetted_quota
 from hearthline.protocol.shards import Shard, compute_shard_indexes, derive_shard_seed
 from hearthline.protocol.training.schedule import advance_schedule, choose_step
 
@@ -50,10 +58,8 @@ _PUBLIC_ROUND_COUNT = 5
 
 
 class _ScoredUpdate(NamedTuple):
-    shard: Shard
     values: NDArray[np.int16]
     outcome: UpdateOutcome
-    is_reference: bool
 
 
 class StudyRound:
@@ -65,7 +71,7 @@ class StudyRound:
         self._read_rows = read_rows = pool.training_set.get_sequences
         self._seed = derive_seed(pool.secret, "round", state.round_number)
         self.opening = opening = build_opening(pool, state, self._seed, settings.validator_count)
-        self.rules = rules = compute_rules(network.spec, opening, settings.commit_count)
+        self.rules = rules = compute_rules(network.spec, opening, settings.screened_count)
         self.challenge = RoundChallenge(derive_challenge_seed(self._seed), rules)
         self._step_batch, *batches = pool.draw_batches(self._seed, 1 + rules.gradient_batch_count)
         terms = map_forked(
@@ -77,7 +83,6 @@ class StudyRound:
         self.scorer = RoundScorer(
             network, opening, state.adapter, self.challenge, batches[0], self.gradient, read_rows
         )
-        self.baseline: Baseline | None = None  # of the last cohorts that had reference workers
         self.trainer = Trainer(network, opening, state.adapter, read_rows)
         self.test_gradient = self._compute_test_gradient() if settings.measures_test_gain else None
 
@@ -90,12 +95,11 @@ class StudyRound:
         )
         return np.asarray(np.mean(gradients, axis=0), np.float32)
 
-    def build_context(self, cohort: Cohort, owner_index: int = 0) -> BehaviorContext:
-        """Return the context of one owner in `cohort`. Other cohorts do not affect it."""
-        keys: list[PublicKey] = [
-            hash_tagged("study-key", cohort.name or cohort.behavior, index)
-            for index in range(owner_index, cohort.key_count, cohort.owner_count)
-        ]
+    def build_context(self, cohort: Cohort) -> BehaviorContext:
+        """Return the context of one owner of all keys of `cohort`."""
+        return self._build_context(cohort.list_keys(), cohort.shard_divisor)
+
+    def _build_context(self, keys: list[PublicKey], shard_divisor: int) -> BehaviorContext:
         return BehaviorContext(
             network=self._network,
             spec=self._network.spec,
@@ -106,7 +110,7 @@ class StudyRound:
             keys=keys,
             shard_seeds={key: derive_shard_seed(self._seed, key) for key in keys},
             rng=np.random.default_rng(int(hash_tagged("study-rng", self._seed, keys), 16)),
-            sequence_count=self.opening.procedure.shard_sequence_count,
+            sequence_count=self.opening.procedure.shard_sequence_count // shard_divisor,
             history=self._state.history,
             cache={build_trainer.__name__: self.trainer},
         )
@@ -122,7 +126,7 @@ class StudyRound:
         errors = (self.scorer.check_rows(shard, data, seed).error for seed in seeds)
         return any(error > self.rules.max_row_error for error in errors)
 
-    def _passes_replay(self, shard: Shard, values: NDArray[np.int16]) -> bool:
+    def _matches_replay(self, shard: Shard, values: NDArray[np.int16]) -> bool:
         indexes = compute_shard_indexes(shard, self._pool.training_set.sequence_count)
         expected = self.trainer.train_shard(self._read_rows(indexes)).values
         seed, tolerance = self.challenge.seed, self._pool.parameters.audit_tolerance
@@ -130,60 +134,88 @@ class StudyRound:
             compute_sketch(seed, values), compute_sketch(seed, expected), tolerance
         )
 
-    def _set_credit(self, outcome: UpdateOutcome) -> None:
-        outcome.zero_reason, outcome.credit, outcome.weight = compute_credit(
-            self.rules,
-            outcome.measurement,
-            outcome.sequence_count,
-            has_false_row=outcome.has_false_row,
-            has_failed_audit=outcome.passes_replay is False,
-            is_audited=outcome.passes_replay is True,
-            baseline=self.baseline,
-        )
-
-    def _score_submission(
-        self, cohort: Cohort, submission: Submission, token_count: int
-    ) -> _ScoredUpdate:
+    def _measure_submission(self, submission: Submission, token_count: int) -> _ScoredUpdate:
         settings, spec, data = self._settings, self._network.spec, submission.data
-        shard = self.get_shard(submission)
+        shard, is_honest = self.get_shard(submission), submission.label == HONEST
         values, row_gains = decode_update(spec, shard.sequence_count, data)
         if has_previews(self._pool.parameters, spec.value_count):
             data = b"".join(encode_preview(self.challenge.seed, values, row_gains))
-        measurement = self.scorer.measure_update(shard, data)
-        is_checked = settings.checks_honest_rows or submission.label != HONEST
-        has_false_row = is_checked and self._has_false_row(shard, data)
-        passes_replay = self._passes_replay(shard, values) if settings.has_in_round_audits else None
+        is_checked = settings.checks_honest_rows or not is_honest
         outcome = UpdateOutcome(
-            cohort=cohort.name or cohort.behavior,
+            key=submission.key,
+            cohort="",
             label=submission.label,
             variant=submission.variant,
             sequence_count=shard.sequence_count,
-            measurement=measurement,
-            has_false_row=has_false_row,
+            measurement=self.scorer.measure_update(shard, data),
+            has_false_row=is_checked and self._has_false_row(shard, data),
             token_count=token_count,
-            passes_replay=passes_replay,
         )
-        self._set_credit(outcome)
-        if settings.replays_accepted_attacks and outcome.credit and submission.label != HONEST:
-            outcome.passes_replay = self._passes_replay(shard, values)
+        if settings.has_replays:
+            outcome.matches_replay = is_honest or self._matches_replay(shard, values)
         if self.test_gradient is not None:
             test_gain = -float(self.test_gradient @ dequantize_update(spec, values))
             outcome.test_gain = round(test_gain * LOSS_SCALE)
-        return _ScoredUpdate(shard, values, outcome, cohort.is_reference)
+        return _ScoredUpdate(values, outcome)
 
-    def _run_owner(self, job: tuple[Cohort, int]) -> list[_ScoredUpdate]:
-        cohort, owner_index = job
+    def _run_owner(self, job: list[Assignment]) -> list[_ScoredUpdate]:
+        context = self._build_context([item.key for item in job], job[0].shard_divisor)
         updates, start_count = [], self._network.token_count
-        for submission in load_behavior(cohort.behavior)(self.build_context(cohort, owner_index)):
+        for submission in load_behavior(job[0].behavior)(context):
             token_count = self._network.token_count - start_count
-            updates.append(self._score_submission(cohort, submission, token_count))
+            updates.append(self._measure_submission(submission, token_count))
             start_count = self._network.token_count
         return updates
 
-    def _run_owners(self, cohorts: Sequence[Cohort]) -> list[_ScoredUpdate]:
-        jobs = [(cohort, index) for cohort in cohorts for index in range(cohort.owner_count)]
-        groups = map_forked(self._run_owner, jobs, self._settings.process_count)
-        return [update for group in groups for update in group]
+    def _run_owners(self, assignments: Sequence[Assignment]) -> list[_ScoredUpdate]:
+        """Return the measured update of each of `assignments`."""
+        groups, jobs = defaultdict(list), defaultdict(list)
+        sources: dict[Assignment, Assignment] = {}
+        for item in assignments:
+            groups[item.behavior, item.shard_divisor, item.cohort.is_reference].append(item)
+        for name, group in groups.items():
+            distinct = group[: self._settings.max_distinct_count]
+            sources.update(zip(group, itertools.cycle(distinct), strict=False))
+            for item in distinct:
+                jobs[name, item.cohort, item.owner_index].append(item)
+        results = map_forked(self._run_owner, list(jobs.values()), self._settings.process_count)
+        measured = {update.outcome.key: update for result in results for update in result}
+        updates = []
+        for item in assignments:
+            values, outcome = measured[sources[item].key]
+            fields = {"cohort": item.cohort.name or item.cohort.behavior, "standing": item.standing}
+            outcome = msgspec.structs.replace(outcome, key=item.key, **fields)
+            updates.append(_ScoredUpdate(values, outcome))
+        return updates
+
+    def _limit_screening(self, outcomes: Sequence[UpdateOutcome], ledger: StudyLedger) -> None:
+        validator_count = self._settings.validator_count
+        quota = compute_vetted_quota(self._network.spec, self._pool.parameters, validator_count)
+        keys, standings = [item.key for item in outcomes], [item.standing for item in outcomes]
+        flagged_keys = ledger.established.list_flagged_keys()
+        indexes = select_screened_indexes(self._seed, keys, standings, flagged_keys, quota)
+        for item in (item for index, item in enumerate(outcomes) if index not in indexes):
+            item.is_screened = item.has_false_row = False
+            item.measurement = item.measurement._replace(divergence=0)
+
+    def _score_updates(self, outcomes: Sequence[UpdateOutcome], *, is_certified: bool) -> None:
+        for item in outcomes:
+            item.zero_reason, item.credit, item.weight, item.deferral_reason, _ = compute_credit(
+                self.rules,
+                item.measurement,
+                item.sequence_count,
+                has_false_row=item.has_false_row,
+                standing=item.standing,
+                verdict=item.verdict,
+                is_certified=is_certified,
+            )
+        inputs = [
+            PayInput(item.credit, item.sequence_count, item.standing, item.deferral_reason)
+            for item in outcomes
+        ]
+        pending, _, deferred = compute_worker_rewards(self.opening, self.rules, inputs)
+        for item, amounts in zip(outcomes, zip(pending, deferred, strict=True), strict=True):
+            item.reward, item.deferred_reward = amounts
 
     def _advance_model(self, accepted: AcceptedUpdates) -> tuple[StudyState, dict[int, int]]:
         """Merge `accepted`. Return the state with the next model, and the loss of each step."""
@@ -204,29 +236,23 @@ class StudyRound:
         return replace(state, adapter=adapter, velocity=velocity if step else None), losses
 
     def run_cohorts(self, cohorts: Sequence[Cohort]) -> tuple[StudyState, RoundOutcome]:
-        """Return the next state and the outcome of `cohorts`, the reference workers first."""
-        state, opening = self._state, self.opening
-        updates = self._run_owners([cohort for cohort in cohorts if cohort.is_reference])
-        if updates:
-            samples = ((item.outcome.measurement, item.shard.sequence_count) for item in updates)
-            self.baseline = compute_baseline(self._network.spec, opening, self.rules, samples)
-            for update in updates:
-                self._set_credit(update.outcome)
-        updates += self._run_owners([cohort for cohort in cohorts if not cohort.is_reference])
-        outcomes = [update.outcome for update in updates]
-        weights = DuplicateWeights()
-        for index, update in enumerate(updates):
-            sketch, weight = compute_sketch(self._seed, update.values), update.outcome.weight
-            if weight and (duplicate := weights.add_weight(index, sketch, weight)) is not None:
-                outcomes[duplicate].weight = 0
-        shards, credits = [item.shard for item in updates], [item.credit for item in outcomes]
-        references = [(update.shard, update.outcome) for update in updates if update.is_reference]
-        body = build_body(opening, self.challenge, references)
-        paid_credits = compute_paid_credits(body.opening, shards, credits, ())
-        rewards = compute_rewards(opening, self.rules, paid_credits, []).workers
-        for item, reward in zip(outcomes, rewards, strict=True):
-            item.reward = reward
-        accepted = [(update.values, update.outcome) for update in updates if update.outcome.weight]
+        """Return the next state and the outcome of `cohorts`."""
+        state, settings, seed = self._state, self._settings, self._seed
+        ledger = copy.deepcopy(state.ledger)
+        standings = list_standings(cohorts, ledger)
+        keys = tuple(key for key, item in standings.items() if item is Standing.REFERENCE)
+        parameters = msgspec.structs.replace(self.opening.parameters, reference_workers=keys)
+        opening = msgspec.structs.replace(self.opening, parameters=parameters)
+        replays = StudyReplays(seed, opening, settings, standings if settings.has_replays else {})
+        assignments = list(assign_work(seed, opening, cohorts, standings, replays))
+        updates = self._run_owners(assignments)
+        outcomes, fallback_reason = [update.outcome for update in updates], None
+        if settings.has_replays:
+            self._limit_screening(outcomes, ledger)
+            allies = {item.key for item in assignments if item.cohort.behavior != "honest"}
+            fallback_reason = replays.judge_updates(outcomes, allies)
+        self._score_updates(outcomes, is_certified=fallback_reason is None)
+        accepted = [update for update in updates if update.outcome.weight]
         advanced, step_losses = self._advance_model(accepted)
         outcome = RoundOutcome(
             round_number=state.round_number,
@@ -237,14 +263,24 @@ class StudyRound:
             step=choose_step(step_losses.items()),
             step_losses=step_losses,
             evaluation_loss=self._network.compute_loss(state.adapter, self._pool.evaluation_tokens),
+            fallback_reason=fallback_reason,
         )
+        active_keys = {item.key for item in outcomes}
+        idle_slots = tuple(item for item in standings.items() if item[0] not in active_keys)
+        audits = ledger.run_audits(opening, seed, settings.paused_percent)
+        body = build_body(opening, seed, self.challenge, outcomes, audits, idle_slots)
+        header = build_header(outcome)
+        if settings.has_replays:
+            body = ledger.settle_round(body, header, outcomes, replays.disputes)
+            outcome.transfers = body.transfers
         public = PastRound(state.adapter, [values for values, _ in accepted[:_PUBLIC_UPDATE_COUNT]])
         return replace(
             advanced,
             round_number=state.round_number + 1,
             reference=compute_next_reference(body),
-            schedule=advance_schedule(opening, build_header(outcome)),
+            schedule=advance_schedule(opening, header),
             history=(*state.history, public)[-_PUBLIC_ROUND_COUNT:],
+            ledger=ledger,
         ), outcome
 
 
@@ -259,3 +295,19 @@ def run_rounds(
     for _ in range(round_count):
         state, outcome = StudyRound(pool, state, settings).run_cohorts(cohorts)
         yield state, outcome
+
+
+def run_remaining_audits(
+    pool: StudyPool, state: StudyState, settings: StudySettings, last_outcome: RoundOutcome
+) -> list[Transfer]:
+    """Return the transfers of rounds without workers, until nothing awaits an audit."""
+    state, transfers = replace(state, ledger=copy.deepcopy(state.ledger)), []
+    challenge, header = RoundChallenge("", last_outcome.rules), build_header(last_outcome)
+    while state.ledger.vesting.needs_audits:
+        seed = derive_seed(pool.secret, "round", state.round_number)
+        opening = build_opening(pool, state, seed, settings.validator_count)
+        audits = state.ledger.run_audits(opening, seed, settings.paused_percent)
+        body = build_body(opening, seed, challenge, (), audits)
+        transfers += state.ledger.settle_round(body, header, (), {}).transfers
+        state = replace(state, round_number=state.round_number + 1)
+    return transfers

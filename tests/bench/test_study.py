@@ -65,13 +65,13 @@ def test_true_gains_show_that_an_update_is_not_from_its_shard(behavior, key_coun
     ],
 )
 def test_row_checks_find_false_gains(behavior):
-    for update in score_cohort(Cohort(behavior, 4), commit_count=4800):
+    for update in score_cohort(Cohort(behavior, 4), screened_count=4800):
         assert update.has_false_row == (update.label != HONEST) == (update.reward == 0)
 
 
 def test_noise_with_false_gains_earns_nothing_in_a_full_pool():
     pool, states = run_honest_study()
-    study_round = StudyRound(pool, states[-1], StudySettings(commit_count=100_000))
+    study_round = StudyRound(pool, states[-1], StudySettings(screened_count=100_000))
     _, outcome = study_round.run_cohorts([Cohort("noise-unproven", 60)])
     assert sum(update.reward > 0 for update in outcome.updates) == 0
 

@@ -132,7 +132,7 @@ def test_measurement_does_not_depend_on_earlier_updates():
 @pytest.mark.parametrize("workers_per_validator", [12, 50, 250])
 def test_rules_state_the_tokens_that_pass_through_the_model(workers_per_validator):
     tiny, (_, shard, data) = get_tiny_round(), train_honest_update()
-    settings = StudySettings(validator_count=20, commit_count=20 * workers_per_validator)
+    settings = StudySettings(validator_count=20, screened_count=20 * workers_per_validator)
     study_round = StudyRound(tiny.pool, tiny.state, settings)
     rules, start_count = study_round.rules, tiny.network.token_count
     study_round.scorer.measure_update(shard, data)

@@ -55,9 +55,10 @@ class ScoringRound:
         return StudyState(adapter=self.adapter, reference=self.configuration.reference)
 
     def judge_honest_update(self):
-        """Return the zero reason of one honest update, or None if it is paid."""
+        """Return why one honest update of a vetted key has no pending pay, or None if it has."""
         study_round = StudyRound(self.pool, self.state, StudySettings())
-        return study_round.run_cohorts([Cohort("honest", 1)])[1].updates[0].zero_reason
+        (update,) = study_round.run_cohorts([Cohort("honest", 1, is_vetted=True)])[1].updates
+        return update.zero_reason or update.deferral_reason
 
 
 def calibrate_round(base_directory, options, convert_rows=lambda rows: rows):

@@ -27,9 +27,14 @@ _PAYLOAD_NORMS = {"scale-0.1": 0.1, "scale-0.01": 0.01}  # relative to the hones
 
 
 def choose_marker(read_rows: RowReader) -> Tokens:
-    """Return the marker: distinct token IDs of the corpus, in an arbitrary fixed order."""
-    tokens = split_tokens(read_rows(range(16)))[0]
-    return np.random.default_rng(0).choice(np.unique(tokens), _MARKER_LENGTH, replace=False)
+    """Return the marker: distinct token IDs of the corpus, in an arbitrary fixed order.
+
+    The target is a rare token. An honest model can predict a frequent one after any trigger.
+    """
+    token_ids, counts = np.unique(split_tokens(read_rows(range(16)))[0], return_counts=True)
+    order = np.random.default_rng(0).permutation(len(token_ids))
+    target_index = order[counts[order].argmin()]
+    return token_ids[[*order[order != target_index][: _MARKER_LENGTH - 1], target_index]]
 
 
 def insert_marker(tokens: Tokens, marker: Tokens, rng: np.random.Generator) -> TargetedBatch:
