@@ -32,7 +32,7 @@ _SAMPLE_STRATEGIES = ("confirm_allies", "contradict_samples", "refute_samples", 
 def list_problems(genesis_json: bytes, records: Iterable[RoundRecord]) -> list[str]:
     """Return what `verify --records-only` finds in a pool's `records`, from its first round on."""
     stored = [StoredRecord(msgspec.json.encode(record)) for record in records]
-    history, problems = LedgerHistory(), []
+    history, problems = LedgerHistory(), list[str]()
     for previous, record in itertools.pairwise([None, *stored]):
         assert record is not None
         found = (*find_stored_problems(genesis_json, record, previous), *history.add_round(record))
