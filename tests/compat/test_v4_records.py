@@ -161,6 +161,7 @@ def test_views_keep_every_outcome(version, name):
         body = stored["body"]
         assert views.decode_header(json.dumps(stored["header"])) == record.header
         assert views.decode_opening(json.dumps(body["opening"])) == record.body.opening
+        assert views.decode_challenge(json.dumps(body["challenge"])) == record.body.challenge
         assert record.header.protocol_version == version
         assert record.header.model.digest == stored["header"]["model"]["digest"]
         for item, update in zip(body["updates"], record.body.updates, strict=True):

@@ -90,7 +90,8 @@ class CoordinatorClient(StatusClient):
 
     async def get_challenge(self, round_number: int) -> RoundChallenge:
         """Return what was disclosed when the round's commits closed."""
-        return await self.send_request(f"/v1/rounds/{round_number}/challenge", RoundChallenge)
+        request = Request(f"/v1/rounds/{round_number}/challenge")
+        return await self._transport.send_request(request, views.decode_challenge)
 
     async def get_batch(
         self, round_number: int, purpose: BatchPurpose, index: int = 0

@@ -7,12 +7,10 @@ default. `_EXCEPTIONS` supplies any field for which that is wrong.
 import copy
 import functools
 from collections.abc import Callable, Iterator, MutableMapping
-from types import SimpleNamespace
 from typing import Any, TypeVar, cast
 
 import msgspec
 from msgspec import UNSET, inspect
-from msgspec.structs import asdict
 
 from hearthline.compat.v4 import batch_usage, ledger, messages, parameters, records
 from hearthline.compat.v4 import state as frozen_state
@@ -39,7 +37,10 @@ _EXCEPTIONS: dict[type, Callable[[Any], dict[str, object]]] = {
     ledger.WorkerStanding: lambda standing: {"is_vetted": standing.has_passed_full_shard},
     records.RoundOpening: lambda opening: {"newcomer_capacity": opening.capacity},
     records.UpdateResult: lambda update: {"standing": Standing.UNRECORDED},
-    records.RoundBody: lambda body: {"challenge": _extend_challenge(body)},
+    parameters.ScoringRules: lambda rules: {
+        "is_training_open": None,
+        "max_weighted_credit": rules.max_credit,
+    },
     messages.LeafEvidence: lambda leaf: {"screened_count": len(leaf.update_indexes)},
 }
 
@@ -65,16 +66,6 @@ def upgrade_state(state: frozen_state.PoolState) -> PoolState:
 def remove_dropped_settings(table: MutableMapping[str, Any]) -> list[str]:
     """Delete the settings that only versions 2 to 4 define from `table`; return their names."""
     return list(_remove_dropped(table, parameters.Parameters, Parameters))
-
-
-def _extend_challenge(body: records.RoundBody) -> SimpleNamespace:
-    """Return the challenge of `body` with the fields that the live rules have added."""
-    rules = SimpleNamespace(
-        **asdict(body.challenge.rules),
-        is_training_open=body.opening.procedure.mode == "open",
-        max_weighted_credit=body.challenge.rules.max_credit,
-    )
-    return SimpleNamespace(seed=body.challenge.seed, rules=rules)
 
 
 def _remove_dropped(table: Any, frozen_type: Any, live_type: Any) -> Iterator[str]:

@@ -12,8 +12,15 @@ import msgspec
 from hearthline.compat.conversion import convert_value
 from hearthline.compat.v1 import views as version_1
 from hearthline.compat.v1.views import Json, get_protocol_version
+from hearthline.compat.v4 import records as version_4
 from hearthline.protocol.committees.records import ValidatorResult
-from hearthline.protocol.records import RoundHeader, RoundOpening, RoundRecord, UpdateResult
+from hearthline.protocol.records import (
+    RoundChallenge,
+    RoundHeader,
+    RoundOpening,
+    RoundRecord,
+    UpdateResult,
+)
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 T = TypeVar("T")
@@ -36,6 +43,15 @@ def decode_header(data: Json) -> RoundHeader:
 def decode_opening(data: Json) -> RoundOpening:
     """Decode a stored opening."""
     return _decode_view(data, RoundOpening, version_1.decode_opening)
+
+
+def decode_challenge(data: Json) -> RoundChallenge:
+    """Decode the stored challenge of a round from version 2 on, whose seed its audits need."""
+    try:
+        return msgspec.json.decode(data, type=RoundChallenge)
+    except msgspec.ValidationError:
+        frozen = msgspec.json.decode(data, type=version_4.RoundChallenge)
+        return convert_value(frozen, RoundChallenge)
 
 
 def decode_update_result(data: Json) -> UpdateResult:

@@ -99,7 +99,8 @@ class Reference(msgspec.Struct, frozen=True, kw_only=True):
 class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     """How the updates of one round are measured, scored and paid."""
 
-    is_training_open: bool  # nothing is replayed, so a failed test takes pay and weight
+    # Nothing is replayed, so a failed test takes pay and weight. None in a round before version 5.
+    is_training_open: bool | None
     gradient_batch_count: int
     gradient_exponent: int
     slice_sequence_count: int
