@@ -12,6 +12,7 @@ from hearthline.bench.coalition.view import Coalition
 from hearthline.operations.verify import RoundVerifier
 from hearthline.protocol import entries
 from hearthline.protocol.arithmetic.sketch import compute_sketch
+from hearthline.protocol.committees.committees import Committees
 from hearthline.protocol.committees.records import SampleEvidence
 from hearthline.protocol.committees.sample_checks import list_unsigned_facts
 from hearthline.protocol.committees.sample_rules import draw_keys
@@ -210,6 +211,19 @@ def test_unreplayed_update_has_no_verdict(history, verdict):
     )
 
 
+def test_answer_to_a_sample_justifies_no_penalty(history):
+    body = history[1][FIRST].body
+    report = body.evidence.samples[0].reports[0]
+    path = f"body.validators.{body.opening.validators.index(report.key)}.suspension_reason"
+    changes = [(path, "forged"), ("body.evidence.penalized_reports", (report,))]
+    assert "without a wrong answer" in forge_record(history, FIRST, *changes)
+
+
+def test_update_that_is_not_screened_has_no_false_row(history):
+    path = find_update(history, FIRST, lambda update: not update.is_screened)
+    assert "has_false_row of" in forge_record(history, FIRST, (f"{path}.has_false_row", True))
+
+
 def test_vote_needs_its_audit(history):
     path = find_update(history, FIRST, lambda item: not (item.standing.is_vetted or item.replay))
     problems = forge_record(history, FIRST, (f"{path}.replay", ReplayVerdict.PASSED))
@@ -391,6 +405,19 @@ def test_refuted_sample_is_audited_although_its_update_is_invalid(monkeypatch):
     assert refuted.zero_reason is ZeroReason.INVALID
     assert records[2].header.fallback_reason is FallbackReason.FAILED_AUDIT
     assert list_problems(pool.genesis_json, records) == []
+
+
+def test_mass_suspension_discards_the_audit_that_ended_a_fallback(monkeypatch):
+    pool = create_sampling_pool(replays_per_validator=8)
+    run_round(pool, has_false_sample=True)
+    refuted_targets = pool.machine.pool.vesting.list_refuted_targets()
+    monkeypatch.setattr(Committees, "list_passed_targets", lambda _: refuted_targets)
+    pool.start_round(ELIGIBLE_KEYS)
+    committees = pool.machine.committees
+    assert refuted_targets and committees.replays.fallback_reason is None
+    for index in range(7):
+        committees.registry.suspend_validator(index, "test", is_slashable=True)
+    assert pool.run_until_final().header.fallback_reason is FallbackReason.UNSETTLED_REFUTATION
 
 
 def test_round_without_commitments_has_no_sample():

@@ -79,10 +79,13 @@ class _AnswerIndex:
         self._votes = {vote[0].body.task_id: vote for vote in votes if vote}
         replays = (audit.reports for audit in evidence.audits if audit.reports)
         self._replays = {reports[0].body.input_digest: reports for reports in replays}
+        self._sample_reports = {item.body for sample in evidence.samples for item in sample.reports}
 
     def is_contradicted(self, answer: SignedAnswer, is_slashed: bool) -> bool | None:
         """Return whether `answer` is wrong, in an exact value if `is_slashed`; None if unknown."""
         body = answer.body
+        if body in self._sample_reports:  # a sample penalizes nobody
+            return False
         vote = self._replays.get(body.input_digest) or self._votes.get(body.task_id)
         if body.round_number != self._round_number and body.input_digest not in self._replays:
             return None if isinstance(body, Report) and not is_slashed else False  # as a replay
@@ -96,7 +99,8 @@ class _AnswerIndex:
             return None
         if is_slashed:
             return self._loses_dispute(body, task)
-        row_votes = (item for item in self._evidence.disputes if item.checker is not None)
+        decided = (item for item in self._evidence.disputes if item.answers.reports)
+        row_votes = (item for item in decided if item.checker is not None)
         return any(set(item.update_indexes) & set(task.update_indexes) for item in row_votes)
 
     def _loses_dispute(self, report: Report, task: LeafEvidence | RepeatEvidence) -> bool:
