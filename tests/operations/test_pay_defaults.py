@@ -3,17 +3,19 @@ import pytest
 from devtools.pay_study import HONEST_WORK, PayStudy
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
-from hearthline.operations.pay_defaults import fit_replay_count, fit_validator_percent
+from hearthline.operations.pay_defaults import fit_pay_defaults, fit_validator_percent
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
-from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.simulation import fit_parameters
 
 
-@pytest.mark.parametrize(("sequence_count", "expected_count"), [(64, 8), (3136, 2), (10**5, 1)])
-def test_long_shards_get_fewer_replays(sequence_count, expected_count):
-    parameters = Parameters(training=TrainingConfig(shard_sequence_count=sequence_count))
-    assert fit_replay_count(parameters, 64, 1000).replays_per_validator == expected_count
+@pytest.mark.parametrize(
+    ("fixed_names", "percent_range"), [([], (10, 20)), (["max_workers"], (80, 95))]
+)
+def test_validator_percent_of_a_large_pool_assumes_50_workers_each(fixed_names, percent_range):
+    parameters = Parameters(max_workers=500) if fixed_names else Parameters()
+    percent = fit_pay_defaults(world.SPEC, parameters, 400, fixed_names).validator_percent
+    assert percent_range[0] <= percent <= percent_range[1]
 
 
 def test_validators_get_their_share_of_the_work_in_a_small_pool():

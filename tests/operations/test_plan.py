@@ -40,13 +40,17 @@ def test_default_deployment_meets_the_limits_of_risk_and_vesting(update_mb, has_
     ("options", "message"),
     [
         ("--hostile=0.6", "less than 0.5"),
-        ("--validators=12", "admit"),
+        ("--set=max_workers=100", "max_workers admits 100 workers"),
+        (
+            "--validators=12 --workers=500 --set=shard_sequence_count=500",
+            "rounds with many workers can fall back",
+        ),
         ("--storage-nodes=50 --storage-mbit=1000", r"need --storage-mbit \d+, not 1000"),
         ("--storage-disk-tb=30", "fill --storage-disk-tb 30 after .* days; set retention_rounds"),
         ("--storage-mbit=500", "coordinators serve .* storage processes, not"),
         ("--validator-mbit=500", "a validator's link"),
         ("--validator-cores=1 --update-mb=200", "a validator's processor"),
-        ("--set=replays_per_validator=10", "s of work in a round"),
+        ("--set=replays_per_validator=10 --set=shard_sequence_count=500", "s of work in a round"),
         ("--workers=4 --storage-mbit=1", "cannot receive one update"),
     ],
 )
@@ -107,11 +111,13 @@ def test_honest_validators_download_the_updates_that_others_do_not_sum():
 
 def test_plan_matches_a_simulated_round():
     pool = create_pool(20, full_reward_worker_count=26)  # as `init` sets it
+    pool.vet_workers(world.build_keys("worker", 100))  # enough for the whole sample
     for _ in range(2):  # the second round has audits
         pool.start_round(world.build_keys("worker", 400))
         body = pool.run_until_final().body
     plan = plan_simulated_pool(pool, 400)
     assert plan.capacity == body.opening.capacity
+    assert plan.newcomer_capacity == body.opening.newcomer_capacity
     rules = body.challenge.rules
     assert plan.tokens_per_update == rules.tokens_per_update + rules.row_tokens_per_update
     assert plan.reward_per_worker == pytest.approx(
@@ -138,6 +144,18 @@ def test_vesting_waits_match_a_simulated_pool():
     assert count_rounds_until_vested(workers) == pytest.approx(plan.newcomer_vesting_rounds, abs=1)
 
 
+def test_plan_states_the_bound_on_false_weight_and_its_cost():
+    plan = invoke_json("plan", "--workers=100000", "--update-mb=2", "--batch-sequence-count=16")
+    certification = plan["certification"]
+    assert certification["max_false_weight_share"] == pytest.approx(0.0011, abs=0.00005)
+    assert (certification["sample_count"], certification["auditors_per_sample"]) == (98, 4)
+    assert certification["replay_s_per_validator"] < 420 - 21
+    assert plan["newcomer_capacity"] < 100_000 <= plan["capacity"]
+    assert "at most 0.11% in the long run" in " ".join(invoke_command("plan").stdout.split())
+    output = invoke_command("plan", "--set=training.mode=open").stdout
+    assert "open training has no certification" in " ".join(output.split())
+
+
 def test_plan_states_its_measured_error():
     assert "errors of -30% to +26%" in " ".join(invoke_command("plan").stdout.split())
 
@@ -148,7 +166,7 @@ def test_plan_states_the_pay_that_init_sets_and_prints(tmp_path, validator_count
     options += ["--sequence-length=64", "--batch-sequence-count=16"]
     output = invoke_command("init", tmp_path / "pool", "--model=tiny", *options).stdout
     parameters = PoolDirectory(tmp_path / "pool").config.parameters
-    plan = invoke_json("plan", "--workers=50", "--update-mb=0.07", *options)
+    plan = invoke_json("plan", "--workers=50", "--update-mb=0.07", "--evaluation-s=0.1", *options)
     percent, reward = parameters.validator_percent, parameters.round_reward
     assert plan["max_reward_per_validator"] == reward * percent // 100 // validator_count
     assert plan["reward_per_worker"] == reward * (100 - percent) // 100 // 50

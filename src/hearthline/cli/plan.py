@@ -1,5 +1,6 @@
 """`hearthline plan`."""
 
+import functools
 import math
 from typing import TYPE_CHECKING, Annotated
 
@@ -58,7 +59,7 @@ def plan_deployment(
 
     Exits with 1 if the given hardware cannot carry the load.
     """
-    from hearthline.operations.pay_defaults import fit_pay_defaults
+    from hearthline.operations.pay_defaults import count_expected_workers, fit_pay_defaults
     from hearthline.operations.plan import compute_plan, estimate_shard_size
     from hearthline.operations.plan_loads import Deployment
     from hearthline.operations.risk import fit_committee_size
@@ -94,17 +95,16 @@ def plan_deployment(
     parameters = override_parameters(parameters, assignments or [])
     fixed_names = list_assigned_names(assignments or [])
     if "shard_sequence_count" not in fixed_names:
-        shard_size = estimate_shard_size(deployment.spec, parameters)
+        shard_size = estimate_shard_size(deployment.spec, parameters, validators, fixed_names)
         parameters = override_parameters(parameters, [f"shard_sequence_count={shard_size}"])
-    parameters = fit_pay_defaults(
-        deployment.spec, parameters, validators, parameters.evaluation_time_ms, fixed_names
-    )
+    parameters = fit_pay_defaults(deployment.spec, parameters, validators, fixed_names)
     plan = compute_plan(replace(deployment, parameters=parameters))
     if as_json:
         print_json(plan)
     else:
         _print_machines(plan)
-        _print_details(plan, parameters)
+        expected_count = count_expected_workers(parameters, validators, fixed_names)
+        _print_details(plan, parameters, expected_count)
     if plan.exceeded_limits:
         lines = ["this deployment cannot carry the load:", *plan.exceeded_limits]
         raise HearthlineError("\n- ".join(lines))
@@ -131,12 +131,44 @@ def _describe_speed(core_count: float) -> str:
     return f"{math.ceil(core_count):,} CPU core(s), or an accelerator that is as fast"
 
 
-def _print_details(plan: "Plan", parameters: "Parameters") -> None:
+def _describe_certification(plan: "Plan", parameters: "Parameters") -> dict[str, str]:
+    if (certification := plan.certification) is None:
+        return {
+            "False weight": (
+                "unbounded: open training has no certification, so an update that passes the "
+                "statistical tests is merged, also with a backdoor"
+            )
+        }
+    return {
+        "False weight": (
+            f"at most {certification.max_false_weight_share:.2%} in the long run, with 15% "
+            "colluding and 5% silent validators; none for keys that always cheat"
+        ),
+        "Sample": (
+            f"{certification.sample_count:,} updates with {certification.auditors_per_sample} "
+            f"auditors each; up to {certification.covered_worker_count:,} workers, every update is "
+            f"replayed instead. A failed sample costs {parameters.fallback_rounds} rounds that "
+            "merge only replayed updates"
+        ),
+        "Replays beside the workers": (
+            f"{certification.replays_per_validator:,} per validator, "
+            f"{certification.replay_s_per_validator:,.0f} s of the commit window"
+        ),
+        "Vetting all workers": (
+            f"at least {_format_rounds(plan, certification.vetting_rounds)}; until then, a key is "
+            "paid but has no weight. `pool vet-workers` vets the keys that you trust"
+        ),
+    }
+
+
+def _format_rounds(plan: "Plan", count: int) -> str:
+    return f"{count:,} round(s), {count * plan.round_s / 3600:,.1f} hours"
+
+
+def _print_details(plan: "Plan", parameters: "Parameters", expected_worker_count: int) -> None:
     from hearthline.operations.plan_loads import SECONDS_PER_DAY
 
-    def format_rounds(count: int) -> str:
-        return f"{count:,} round(s), {count * plan.round_s / 3600:,.1f} hours"
-
+    format_rounds = functools.partial(_format_rounds, plan)
     counts = sorted(plan.storage_node_counts_by_limit.items(), key=lambda item: -item[1])
     rounds_per_day = SECONDS_PER_DAY / plan.round_s
     has_slow_link = plan.peak_bytes_per_s_per_validator > parameters.validator_bytes_per_s
@@ -150,7 +182,11 @@ def _print_details(plan: "Plan", parameters: "Parameters") -> None:
                 "times and loads are estimates, with errors of -30% to +26% in the latest large "
                 "test run; other hardware and small pools can differ far more"
             ),
-            "Capacity": f"{plan.capacity:,} workers",
+            "Capacity": (
+                f"{plan.capacity:,} workers, of which {plan.newcomer_capacity:,} per round may be "
+                "newcomers that are not vetted"
+            ),
+            **_describe_certification(plan, parameters),
             "Storage nodes needed": ", ".join(f"{count:,} for {name}" for name, count in counts),
             "Storage processes": f"{plan.processes_per_storage_node} per machine",
             "Synced disk writes": (
@@ -198,8 +234,7 @@ def _print_details(plan: "Plan", parameters: "Parameters") -> None:
             "Pay per validator": (
                 f"up to {plan.max_reward_per_validator:,} per round, "
                 f"with validator_percent {plan.validator_percent}, which `init` fits to "
-                f"full_reward_worker_count ({parameters.full_reward_worker_count:,}) workers, "
-                "or to --set max_workers=N"
+                f"{expected_worker_count:,} workers, or to --set max_workers=N"
             ),
             "A newcomer's pay vests": f"after about {format_rounds(plan.newcomer_vesting_rounds)}",
             "Later pay vests": f"about every {format_rounds(plan.vesting_interval_rounds)}",

@@ -346,6 +346,7 @@ def calibrate_pool(
     training_sequence_count: int,
     evaluation_tokens: Tokens,
     options: ModelOptions | None = None,
+    max_shard_size: int | None = None,
     report_progress: ProgressCallback = lambda share, elapsed_s: None,
 ) -> Configuration:
     """Return the configuration of an existing pool, whose current model is `adapter`.
@@ -353,7 +354,13 @@ def calibrate_pool(
     `training_tokens` is a sample of the pool's `training_sequence_count` sequences.
     """
     training = tune_training(
-        network, adapter, training_tokens, parameters, training_sequence_count, options
+        network,
+        adapter,
+        training_tokens,
+        parameters,
+        training_sequence_count,
+        options,
+        max_shard_size,
     )
     inputs = ((adapter, initial_adapter), training_tokens, evaluation_tokens, report_progress)
 
@@ -374,8 +381,12 @@ def calibrate_model(
     training_sequence_count: int,
     evaluation_tokens: Tokens,
     report_progress: ProgressCallback = lambda share, elapsed_s: None,
+    limit_shard_size: Callable[[ModelSpec, int], int | None] = lambda spec, time_ms: None,
 ) -> Calibration:
-    """Check a new pool's base model, and choose its adapter and its configuration."""
+    """Check a new pool's base model, and choose its adapter and its configuration.
+
+    `limit_shard_size` returns the longest default shard, given the time of an evaluation here.
+    """
     model = load_base_model(base_directory)
     check_model(model, training_tokens)
     spec = _build_spec(model, options, name, base_files)
@@ -384,8 +395,11 @@ def calibrate_model(
     network = Network(spec, base_directory)
     adapter = _build_initial_adapter(spec, np.random.default_rng(0))
     check_network(network, training_tokens, expected_logits)
+    sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, evaluation_tokens)
+    evaluation_time_ms = math.ceil(sequence_time_ms * spec.batch_sequence_count)
+    max_size = limit_shard_size(spec, evaluation_time_ms)
     training = tune_training(
-        network, adapter, training_tokens, parameters, training_sequence_count, options
+        network, adapter, training_tokens, parameters, training_sequence_count, options, max_size
     )
     inputs = ((adapter, adapter), training_tokens, evaluation_tokens, report_progress)
 
@@ -394,7 +408,6 @@ def calibrate_model(
         return _build_configuration(network, replace(parameters, training=training), *inputs)
 
     configuration = _retry_at_lower_rates(configure_pool, network, training, options)
-    sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, evaluation_tokens)
     shard_time_ms = sequence_time_ms * GRADIENT_PASS_COST * training.shard_sequence_count
     if is_shard_fitted(training, options):  # by timing real gradients, which cost less than that
         shard_time_ms = min(shard_time_ms, TRAINING_SHARE * parameters.commit_window_ms)
@@ -402,7 +415,7 @@ def calibrate_model(
         network.spec,
         adapter,
         configuration,
-        evaluation_time_ms=math.ceil(sequence_time_ms * spec.batch_sequence_count),
+        evaluation_time_ms=evaluation_time_ms,
         training_time_ms=math.ceil(2 * shard_time_ms),  # train and declare
         network=network,
     )

@@ -98,10 +98,12 @@ def tune_training(
     parameters: Parameters,
     training_sequence_count: int,
     options: ModelOptions | None = None,
+    max_shard_size: int | None = None,
 ) -> TrainingConfig:
     """Return `parameters.training` with the values of `options`, and tuned ones for the rest.
 
-    `tokens` is a sample of the pool's `training_sequence_count` sequences.
+    `tokens` is a sample of the pool's `training_sequence_count` sequences. `max_shard_size` limits
+    a tuned shard to what the validators can replay.
     """
     options = options or ModelOptions()
     row_count = 3 * _TRIAL_SEQUENCE_COUNT
@@ -113,7 +115,8 @@ def tune_training(
         size -= count_public_sequences(replace(parameters.training, shard_sequence_count=size))
         if 2 * len(adapter) >= parameters.min_preview_update_size:
             size = min(size, compute_max_previewed_shard(len(adapter)))
-        size = max(_MIN_SHARD_SIZE, min(size, training_sequence_count // _MIN_SHARD_COUNT))
+        size = min(size, max_shard_size or size, training_sequence_count // _MIN_SHARD_COUNT)
+        size = max(_MIN_SHARD_SIZE, size)
         batch_size = batch_size or choose_batch_size(size)
         shard_size = max(1, size // batch_size) * batch_size
     # More steps carry an update further, so a long shard needs shorter ones.

@@ -20,6 +20,11 @@ from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.base_model import count_parameters, locate_model, store_base_files
 from hearthline.operations.pay_defaults import fit_pay_defaults
 from hearthline.operations.progress import ProgressReporter, format_duration
+from hearthline.operations.replay_defaults import (
+    compute_certified_window_ms,
+    compute_default_shard_limit,
+    list_replay_warnings,
+)
 from hearthline.operations.risk import fit_committee_size
 from hearthline.pool import directory as layout
 from hearthline.pool.config import PoolConfig, write_config
@@ -30,7 +35,7 @@ from hearthline.pool.training_set import sample_training_rows
 from hearthline.protocol.arithmetic.tensors import encode_model, encode_tokens
 from hearthline.protocol.crypto import PublicKey, derive_signing_key, get_public_key
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import Genesis
+from hearthline.protocol.genesis import Genesis, ModelSpec
 from hearthline.protocol.machine import FAST_TICK_MS
 from hearthline.protocol.parameters import Parameters
 
@@ -197,6 +202,53 @@ def choose_commit_window_ms(
     return window_ms
 
 
+def _fit_evaluation_time(
+    parameters: Parameters, measured_time_ms: int, fixed_names: Collection[str]
+) -> Parameters:
+    if "evaluation_time_ms" in fixed_names:
+        return parameters
+    # The log's clock cannot measure less than one tick.
+    time_ms = max(FAST_TICK_MS, EVALUATION_TIME_FACTOR * measured_time_ms)
+    return replace(parameters, evaluation_time_ms=time_ms)
+
+
+def choose_shard_limit(
+    spec: ModelSpec,
+    parameters: Parameters,
+    validator_count: int,
+    fixed_names: Collection[str],
+    report_line: Callable[[str], None],
+) -> int | None:
+    """Return the longest default shard that `validator_count` validators can replay, if any do."""
+    if parameters.training.mode == "open" or not validator_count:
+        return None
+    size = compute_default_shard_limit(spec, parameters, validator_count, fixed_names)
+    report_line(
+        f"Shards are limited to about {size:,} sequences, so that {validator_count:,} validator(s) "
+        "finish their replays beside the workers; more validators, a lower max_workers or a lower "
+        f"evaluation_time_ms ({parameters.evaluation_time_ms}) allow longer ones"
+    )
+    return size
+
+
+def fit_window_to_replays(
+    spec: ModelSpec,
+    parameters: Parameters,
+    validator_count: int,
+    fixed_names: Collection[str],
+    report_line: Callable[[str], None],
+) -> Parameters:
+    """Lengthen the commit window if even the shortest default shard is too long for the sample."""
+    if not (warnings := list_replay_warnings(spec, parameters, validator_count)):
+        return parameters
+    if "commit_window_ms" in fixed_names or "shard_sequence_count" in fixed_names:
+        report_line(f"Warning: {warnings[0]}")
+        return parameters
+    window_ms = compute_certified_window_ms(spec, parameters, validator_count)
+    report_line(f"commit_window_ms is raised to {window_ms}, so that the validators' replays fit")
+    return replace(parameters, commit_window_ms=window_ms)
+
+
 def _create_keys(pool_path: Path, prefix: str, count: int) -> list[PublicKey]:
     directory = pool_path / layout.NODES_DIRECTORY
     return [
@@ -253,6 +305,14 @@ class _GenesisBuilder:
         """Calibrate the model on the segment `built` and write the initial model."""
         directory, length = self._public_directory, built.sequence_length
         (evaluation_tokens,) = built.evaluation_batches
+        validator_count, report_line = len(set(validators)), self._report_progress
+
+        def limit_shard_size(spec: ModelSpec, measured_time_ms: int) -> int | None:
+            if options.shard_sequence_count is not None:
+                return None
+            timed = _fit_evaluation_time(parameters, measured_time_ms, fixed_names)
+            return choose_shard_limit(spec, timed, validator_count, fixed_names, report_line)
+
         result = calibrate_model(
             self._base_directory,
             options,
@@ -264,24 +324,23 @@ class _GenesisBuilder:
             ),
             training_sequence_count=built.segment.training_sequence_count,
             evaluation_tokens=evaluation_tokens,
-            report_progress=ProgressReporter("Calibrating", self._report_progress).report_share,
+            report_progress=ProgressReporter("Calibrating", report_line).report_share,
+            limit_shard_size=limit_shard_size,
         )
         parameters = result.configuration.parameters
-        if "evaluation_time_ms" not in fixed_names:
-            # The log's clock cannot measure less than one tick.
-            time_ms = max(FAST_TICK_MS, EVALUATION_TIME_FACTOR * result.evaluation_time_ms)
-            parameters = replace(parameters, evaluation_time_ms=time_ms)
+        parameters = _fit_evaluation_time(parameters, result.evaluation_time_ms, fixed_names)
         window_ms = choose_commit_window_ms(
             parameters.commit_window_ms,
             "commit_window_ms" in fixed_names,
             result.training_time_ms,
-            self._report_progress,
+            report_line,
         )
         parameters = replace(parameters, commit_window_ms=window_ms)
         if options.shard_sequence_count is not None:
             fixed_names = {*fixed_names, "shard_sequence_count"}
-        parameters = fit_pay_defaults(
-            result.spec, parameters, len(set(validators)), result.evaluation_time_ms, fixed_names
+        parameters = fit_pay_defaults(result.spec, parameters, validator_count, fixed_names)
+        parameters = fit_window_to_replays(
+            result.spec, parameters, validator_count, fixed_names, report_line
         )
         genesis = Genesis(
             pool_key=get_public_key(derive_signing_key(self._secret)),

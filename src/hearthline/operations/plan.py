@@ -1,8 +1,10 @@
 """Sizes a deployment: capacity, failure probabilities, machines and pay."""
 
 import math
+from collections.abc import Collection
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.operations.plan_loads import (
     SECONDS_PER_DAY,
@@ -13,13 +15,22 @@ from hearthline.operations.plan_loads import (
     plan_coordinators,
     plan_workers,
 )
-from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
+from hearthline.operations.replay_defaults import (
+    compute_default_shard_limit,
+    estimate_replay_ms,
+    list_replay_warnings,
+)
+from hearthline.operations.risk import (
+    compute_false_weight_bound,
+    compute_leaf_risk,
+    compute_vote_risk,
+)
 from hearthline.protocol.arithmetic.previews import compute_max_previewed_shard
 from hearthline.protocol.committees.audits import compute_audits_per_round, compute_failure_margin
-from hearthline.protocol.committees.costs import (
-    count_replay_tokens,
-)
+from hearthline.protocol.committees.costs import PRODUCT_TOKEN_COUNT, count_replay_tokens
 from hearthline.protocol.committees.draws import compute_committee_count
+from hearthline.protocol.committees.replays import count_announced_replays, count_covered_updates
+from hearthline.protocol.committees.sample_rules import plan_samples
 from hearthline.protocol.committees.step_search import MAX_STEP_PART_COUNT
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
@@ -27,15 +38,33 @@ from hearthline.protocol.ledger.audit_queue import FIRST_AUDIT_PRIORITY_FACTOR
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
 from hearthline.protocol.scoring.rewards import compute_reward_pools
-from hearthline.protocol.scoring.rules import compute_screening_capacity, plan_evidence
+from hearthline.protocol.scoring.rules import (
+    compute_newcomer_capacity,
+    compute_screening_capacity,
+    plan_evidence,
+)
 from hearthline.protocol.training.procedure import TRAINING_SHARE, ScheduleState
 from hearthline.protocol.training.schedule import compute_procedure
+
+
+class CertificationPlan(msgspec.Struct, frozen=True, kw_only=True):
+    """What the replays of a round's own shards guarantee and cost."""
+
+    max_false_weight_share: float  # in the long run, against the best strategy of vetted keys
+    covered_worker_count: int  # up to which every update is replayed, and no sample is drawn
+    sample_count: int
+    auditors_per_sample: int
+    replays_per_validator: int  # for samples, and for votes on keys that are not vetted
+    replay_s_per_validator: float
+    vetting_rounds: int  # a lower bound for the last key, when all keys are new
 
 
 class Plan(msgspec.Struct, frozen=True, kw_only=True):
     """What a deployment needs and delivers. Amounts are per round unless named otherwise."""
 
     capacity: int
+    newcomer_capacity: int  # slots for keys that are not vetted
+    certification: CertificationPlan | None  # None under open training
     leaf_count: int
     wrong_score_probability_per_task: float
     wrong_score_probability_per_round: float
@@ -69,22 +98,48 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     exceeded_limits: list[str]
 
 
-def estimate_shard_size(spec: ModelSpec, parameters: Parameters) -> int:
+def estimate_shard_size(
+    spec: ModelSpec, parameters: Parameters, validator_count: int, fixed_names: Collection[str]
+) -> int:
     """Return the shard size that `init` chooses on a machine with `evaluation_time_ms`."""
     batch_ms = GRADIENT_PASS_COST * parameters.evaluation_time_ms
     batch_count = TRAINING_SHARE * parameters.commit_window_ms / batch_ms
     size = math.ceil(batch_count * spec.batch_sequence_count)
+    if parameters.training.mode == "replayed":
+        limit = compute_default_shard_limit(spec, parameters, validator_count, fixed_names)
+        size = min(size, limit)
     if 2 * spec.value_count < parameters.min_preview_update_size:
         return size
     return max(1, min(size, compute_max_previewed_shard(spec.value_count)))
+
+
+def _plan_certification(deployment: Deployment) -> CertificationPlan | None:
+    parameters, count = deployment.parameters, deployment.validator_count
+    if parameters.training.mode == "open":
+        return None
+    sample_count, auditor_count = plan_samples(parameters, count)
+    replay_count = count_announced_replays(parameters, count, deployment.worker_count)
+    covered_count = count_covered_updates(parameters, count)
+    vetted_count = compute_audits_per_round(parameters, count, parameters.first_audit_size)
+    return CertificationPlan(
+        max_false_weight_share=compute_false_weight_bound(parameters),
+        covered_worker_count=covered_count,
+        sample_count=min(sample_count, deployment.worker_count),
+        auditors_per_sample=auditor_count,
+        replays_per_validator=replay_count,
+        replay_s_per_validator=replay_count * estimate_replay_ms(deployment.spec, parameters) / 1e3,
+        vetting_rounds=math.ceil(max(0, deployment.worker_count - covered_count) / vetted_count),
+    )
 
 
 def compute_plan(deployment: Deployment) -> Plan:
     """Return the plan of `deployment` under the reveal burst."""
     parameters, count = deployment.parameters, deployment.validator_count
     spec, worker_count = deployment.spec, deployment.worker_count
-    capacity = compute_screening_capacity(spec, parameters, count)
-    _check_deployment(deployment, capacity)
+    _check_deployment(deployment)
+    screening_capacity = compute_screening_capacity(spec, parameters, count)
+    screened_count = min(worker_count, screening_capacity)  # the most, when the keys are new
+    certification = _plan_certification(deployment)
     colluder_count = round(deployment.hostile_share * count)
     unresponsive_count = round(deployment.unresponsive_share * count)
     leaf_count = compute_committee_count(parameters, count)
@@ -94,13 +149,18 @@ def compute_plan(deployment: Deployment) -> Plan:
     loss_count = len(procedure.step_candidates) + 2  # with step 0 and the evaluation set
     vote_count = colluder_count + loss_count * MAX_STEP_PART_COUNT
 
-    evidence = plan_evidence(spec, parameters, count, worker_count)
+    evidence = plan_evidence(spec, parameters, count, screened_count)
     jury_share = min(parameters.jury_size, count) / count
     token_count = evidence.tokens_per_validator
     token_count += round(colluder_count * jury_share * evidence.tokens_per_update)
+    seat_share = min(parameters.committee_size, count) / count
+    token_count += round((worker_count - screened_count) * seat_share * PRODUCT_TOKEN_COUNT)
     # A round audits no key twice, so few workers leave part of the budget unused.
     audit_count = compute_audits_per_round(parameters, count, compute_failure_margin(parameters))
     replay_count = math.ceil(parameters.replays_per_validator * min(1, worker_count / audit_count))
+    if certification:
+        is_covered = worker_count <= certification.covered_worker_count
+        replay_count = certification.replays_per_validator + (0 if is_covered else replay_count)
     token_count += replay_count * count_replay_tokens(spec, procedure.shard_sequence_count)
     evaluation_count = token_count / spec.batch_token_count + math.ceil(loss_count * jury_share)
 
@@ -108,7 +168,7 @@ def compute_plan(deployment: Deployment) -> Plan:
         audit_count = compute_audits_per_round(parameters, count, audit_size)
         return math.ceil(worker_count / (audit_count * math.cbrt(priority_factor)))
 
-    validator = ValidatorLoad(deployment, evidence)
+    validator = ValidatorLoad(deployment, evidence, screened_count)
     storage = StorageLoad(deployment, validator)
     finalization_s = validator.estimate_finalization_s()
     round_s = (parameters.commit_window_ms + parameters.reveal_window_ms) / 1000 + finalization_s
@@ -126,10 +186,13 @@ def compute_plan(deployment: Deployment) -> Plan:
             f"a validator has {busy_s:,.0f} s of work in a round of {round_s:,.0f} s; lower "
             "--evaluation-s, replays_per_validator or shard_sequence_count"
         )
+    limits += list_replay_warnings(spec, replace(parameters, max_workers=worker_count), count)
     worker_reward, validator_reward = compute_reward_pools(parameters, parameters.round_reward)
-    paid_count = max(worker_count, parameters.full_reward_worker_count or capacity)
+    paid_count = max(worker_count, parameters.full_reward_worker_count or screening_capacity)
     return Plan(
-        capacity=capacity,
+        capacity=parameters.max_workers,
+        newcomer_capacity=compute_newcomer_capacity(spec, parameters, count),
+        certification=certification,
         leaf_count=leaf_count,
         wrong_score_probability_per_task=min(1, leaf_risk + vote_risk),
         wrong_score_probability_per_round=(
@@ -170,7 +233,7 @@ def compute_plan(deployment: Deployment) -> Plan:
     )
 
 
-def _check_deployment(deployment: Deployment, capacity: int) -> None:
+def _check_deployment(deployment: Deployment) -> None:
     count, quorum_size = deployment.validator_count, deployment.parameters.quorum_size
     if deployment.hostile_share + deployment.unresponsive_share >= 0.5:
         raise HearthlineError("the hostile and silent shares must sum to less than 0.5")
@@ -178,8 +241,7 @@ def _check_deployment(deployment: Deployment, capacity: int) -> None:
         raise HearthlineError(
             f"no round opens with {count} validators and quorum_size {quorum_size}"
         )
-    if deployment.worker_count > capacity:
+    if deployment.worker_count > (capacity := deployment.parameters.max_workers):
         raise HearthlineError(
-            f"{count:,} validators admit {capacity:,} workers, not {deployment.worker_count:,}; "
-            "add validators, or raise max_workers or scoring.evaluation_budget"
+            f"max_workers admits {capacity:,} workers, not {deployment.worker_count:,}"
         )

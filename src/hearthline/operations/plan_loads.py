@@ -101,7 +101,7 @@ def estimate_storage_memory(deployment: Deployment, process_count: int) -> int:
 class ValidatorLoad:
     """The mean load of a validator in one round."""
 
-    def __init__(self, deployment: Deployment, evidence: EvidencePlan) -> None:
+    def __init__(self, deployment: Deployment, evidence: EvidencePlan, screened_count: int) -> None:
         self._deployment = deployment
         parameters, size, spec = deployment.parameters, deployment.update_size, deployment.spec
         self.update_count = count = compute_updates_per_validator(
@@ -114,10 +114,13 @@ class ValidatorLoad:
             summed_size = size * deployment.worker_count / deployment.validator_count
             read_size += round(summed_size * lost_share / (1 - lost_share))
         self.upload_size, self.download_size = uploads * size, read_size + downloads * size
-        row_count = count * evidence.row_check_percent // 100
+        pass_count = compute_updates_per_validator(
+            parameters, deployment.validator_count, screened_count
+        )
+        row_count = pass_count * evidence.row_check_percent // 100
         gradients_size = row_count * build_row_gradient_dtype(spec.value_count).itemsize
         self._buffer_size = read_size + min(gradients_size, MAX_PRECOMPUTED_SIZE)
-        slice_tokens = count * evidence.slice_sequence_count * evidence.slice_length
+        slice_tokens = pass_count * evidence.slice_sequence_count * evidence.slice_length
         self._pass_s = slice_tokens / spec.batch_token_count * parameters.evaluation_time_ms / 1000
         self._cpu_s = count * size * rates.VALIDATOR_CPU_S_PER_BYTE
         self.check_s = self._cpu_s / deployment.validator_core_count

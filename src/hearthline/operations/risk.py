@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from hearthline.protocol.committees.draws import compute_committee_count
 from hearthline.protocol.committees.lock import compute_quorum
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring.rules import MAX_WEIGHT_PERCENT
 
 MAX_ROUND_RISK = 1 / 5000
 _COLLUDING_SHARE, _UNRESPONSIVE_SHARE = 0.15, 0.05
@@ -57,3 +58,14 @@ def compute_vote_risk(parameters: Parameters, validator_count: int, colluder_cou
         for count in range((size + 1) // 2, size + 1)
     )
     return ways / comb(validator_count, size)
+
+
+def compute_false_weight_bound(parameters: Parameters) -> float:
+    """Return the largest long-run share of false weight; journal/certification.md derives it."""
+
+    def compute_share(false_share: float) -> float:
+        escape_probability = (1 - false_share) ** parameters.certification_size
+        round_count = 1 + parameters.fallback_rounds * (1 - escape_probability)
+        return MAX_WEIGHT_PERCENT / 100 * false_share * escape_probability / round_count
+
+    return max(compute_share(0.99**exponent) for exponent in range(2000))

@@ -22,8 +22,13 @@ from hearthline.operations.init import (
     fit_gradient_batch_count,
     fit_quorum_size,
 )
-from hearthline.operations.pay_defaults import fit_evaluation_budget, fit_replay_count
 from hearthline.operations.progress import ProgressReporter
+from hearthline.operations.replay_defaults import (
+    MAX_BUSY_PERCENT,
+    MAX_SCORING_EVALUATION_COUNT,
+    compute_default_shard_limit,
+    list_replay_warnings,
+)
 from hearthline.pool.config_editing import (
     locate_parameter,
     override_parameters,
@@ -43,8 +48,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import Configuration, ModelSpec, count_training_sequences
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, Stake, Status
-from hearthline.protocol.rounds.established import MAX_HELD_PERCENT
-from hearthline.protocol.scoring.measurements import MAX_GRADIENT_BATCH_COUNT
+from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST, MAX_GRADIENT_BATCH_COUNT
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 _SAMPLE_TOKEN_COUNT = 2**21
@@ -90,8 +94,10 @@ async def upgrade_pool(
         await apply_assignments(connection, pool, assignments)
     names = remove_dropped_settings(read_table(pool.config_path).get("parameters", {}))
     notes += [f"{name} no longer has an effect; delete it from pool.toml." for name in names]
+    parameters, stakes = await coordinator.get_parameters(), await coordinator.get_stakes()
+    notes += list_upgrade_warnings(pool.genesis.model, parameters, stakes.values())
     notes.append("Upgraded. Review pool.toml, then run `hearthline pool resume`.")
-    changes = list_parameter_changes(previous, await coordinator.get_parameters())
+    changes = list_parameter_changes(previous, parameters)
     return UpgradeResult(PROTOCOL_VERSION, changes, notes)
 
 
@@ -128,23 +134,27 @@ def list_version_3_assignments(previous: Parameters, batch_sequence_count: int) 
     if previous.audit_tolerance == _VERSION_2_AUDIT_TOLERANCE:
         assignments.append(f"audit_tolerance={Parameters().audit_tolerance}")
     measured_time_ms = math.ceil(previous.evaluation_time_ms / EVALUATION_TIME_FACTOR)  # by `init`
-    fitted = fit_replay_count(previous, batch_sequence_count, measured_time_ms)
-    if fitted != previous and previous.replays_per_validator == Parameters().replays_per_validator:
-        assignments.append(f"replays_per_validator={fitted.replays_per_validator}")
+    round_ms = previous.commit_window_ms + previous.reveal_window_ms
+    evaluation_count = round_ms * MAX_BUSY_PERCENT // (100 * measured_time_ms)
+    evaluation_count -= max(MAX_SCORING_EVALUATION_COUNT, previous.scoring.evaluation_budget)
+    replay_cost = GRADIENT_PASS_COST * previous.training.shard_sequence_count
+    count = max(1, evaluation_count * batch_sequence_count // replay_cost)
+    if count < previous.replays_per_validator == Parameters().replays_per_validator:
+        assignments.append(f"replays_per_validator={count}")
     return assignments
 
 
-def list_version_4_assignments(
-    spec: ModelSpec, previous: Parameters, headers: Sequence[RoundHeader], stakes: Iterable[Stake]
+def list_upgrade_warnings(
+    spec: ModelSpec, parameters: Parameters, stakes: Iterable[Stake]
 ) -> list[str]:
-    """Return the changes that keep a slot for as many workers as a recent round accepted."""
-    worker_count = max((item.accepted_count for item in headers[-_RECENT_ROUND_COUNT:]), default=0)
-    worker_count = -(-100 * worker_count // MAX_HELD_PERCENT)
-    validator_count = _count_validators(previous, stakes)
-    fitted = fit_evaluation_budget(spec, previous, validator_count, worker_count)
-    if fitted == previous or not validator_count:
-        return []
-    return [f"scoring.evaluation_budget={fitted.scoring.evaluation_budget}"]
+    """Return the settings of an upgraded pool that certification makes unsuitable."""
+    warnings = list_replay_warnings(spec, parameters, _count_validators(parameters, stakes))
+    if (budget := parameters.scoring.evaluation_budget) > MAX_SCORING_EVALUATION_COUNT:
+        warnings.append(
+            f"scoring.evaluation_budget ({budget}) now limits only the keys that are not vetted; "
+            f"once most workers are vetted, {Parameters().scoring.evaluation_budget} is enough"
+        )
+    return [f"Warning: {warning}." for warning in warnings]
 
 
 def _count_validators(parameters: Parameters, stakes: Iterable[Stake]) -> int:
@@ -158,14 +168,9 @@ async def _upgrade_later_version(
     connection: PoolClients, pool: PoolDirectory, previous: Parameters, status: Status
 ) -> None:
     """Log the upgrade, with its parameter changes."""
-    coordinator, spec, assignments = connection.coordinator, pool.genesis.model, []
+    assignments = []
     if status.protocol_version == 2:
-        assignments = list_version_3_assignments(previous, spec.batch_sequence_count)
-    headers = await coordinator.get_headers(1, status.round_number)
-    stakes = (await coordinator.get_stakes()).values()
-    parameters = override_parameters(previous, assignments)
-    if status.protocol_version < 4:
-        assignments += list_version_4_assignments(spec, parameters, headers, stakes)
+        assignments = list_version_3_assignments(previous, pool.genesis.model.batch_sequence_count)
     parameters = override_parameters(previous, assignments)
     write_parameters(pool.config_path, assignments)
     upgrade = (SetProtocolVersion(PROTOCOL_VERSION), SetParameters(parameters))
@@ -185,15 +190,20 @@ async def _upgrade_version_1(
     previous, stakes = await coordinator.get_parameters(), await coordinator.get_stakes()
     headers = await coordinator.get_headers(1, status.round_number)
     parameters = _fit_parameters(previous, status, headers, stakes.values(), report_line)
-    changes = list_version_4_assignments(pool.genesis.model, parameters, headers, stakes.values())
-    parameters = override_parameters(parameters, [*changes, *assignments])
+    parameters = override_parameters(parameters, assignments)
     report_line("Publishing the hash trees of the training data")
     row_trees = await publish_row_trees(connection, pool)
     report_line("Calibrating with reference training runs")
     names = {locate_parameter(text.partition("=")[0].strip())[-1] for text in assignments}
     options = {name: getattr(parameters.training, name) for name in _TUNED_NAMES if name in names}
+    max_shard_size = compute_default_shard_limit(
+        pool.genesis.model,
+        parameters,
+        _count_validators(parameters, stakes.values()),
+        fixed_names=["replays_per_validator"],
+    )
     configuration = await _calibrate_current_model(
-        connection, pool, parameters, ModelOptions(**options), report_line
+        connection, pool, parameters, ModelOptions(**options), max_shard_size, report_line
     )
     numbers = [0, *(header.round_number for header in headers)]
     gaps = [(first + 1, last - 1) for first, last in pairwise(numbers) if last - first > 1]
@@ -243,6 +253,7 @@ async def _calibrate_current_model(
     pool: PoolDirectory,
     parameters: Parameters,
     options: ModelOptions,
+    max_shard_size: int,
     report_line: Callable[[str], None],
 ) -> Configuration:
     assets = AssetCache(connection.storage, pool.genesis, pool.public_directory)
@@ -259,5 +270,6 @@ async def _calibrate_current_model(
         training_sequence_count=row_count,
         evaluation_tokens=await assets.fetch_evaluation_tokens(),
         options=options,
+        max_shard_size=max_shard_size,
         report_progress=ProgressReporter("Calibrating", report_line).report_share,
     )

@@ -58,6 +58,24 @@ def count_covered_updates(parameters: Parameters, validator_count: int) -> int:
     return budget // count_vote_replays(parameters, validator_count)
 
 
+def count_announced_replays(parameters: Parameters, validator_count: int, worker_count: int) -> int:
+    """Return the most shards of its own round that a validator replays, for samples and votes."""
+    validator_count = max(1, validator_count)
+    vote_count = min(worker_count, count_covered_updates(parameters, validator_count))
+    total_count = vote_count * count_vote_replays(parameters, validator_count)
+    if worker_count > vote_count:
+        sample_count, auditor_count = plan_samples(parameters, validator_count)
+        total_count = max(total_count, min(worker_count, sample_count) * auditor_count)
+    return -(-total_count // validator_count)
+
+
+def count_full_reward_replays(parameters: Parameters, validator_count: int) -> int:
+    """Return a validator's replays in a round that pays all of `round_reward`."""
+    worker_count = parameters.full_reward_worker_count or parameters.max_workers
+    count = count_announced_replays(parameters, validator_count, worker_count)
+    return parameters.replays_per_validator + count
+
+
 class RoundReplays:
     """Announces and runs the replays, and keeps each revealed update's verdict."""
 

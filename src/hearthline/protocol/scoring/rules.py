@@ -11,6 +11,7 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.previews import compute_row_margin_percent, has_previews
+from hearthline.protocol.committees.replays import count_full_reward_replays
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening
@@ -232,7 +233,7 @@ def build_rules(
     capacity = compute_screening_capacity(spec, parameters, validator_count)
     replay_tokens = GRADIENT_PASS_COST * shard_sequence_count * spec.sequence_length
     budget = config.evaluation_budget * spec.batch_token_count
-    budget += parameters.replays_per_validator * replay_tokens
+    budget += count_full_reward_replays(parameters, validator_count) * replay_tokens
     max_divergence = reference.divergence * config.max_divergence_percent // 100
     rounding = _compute_rounding_tolerance(reference, slice_tokens)
     row_tolerance = 4 * _compute_rounding_tolerance(reference, spec.sequence_length)

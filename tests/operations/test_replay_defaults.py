@@ -1,0 +1,108 @@
+"""The shards, replays and budget that `init` chooses, and the warnings of `pool upgrade`."""
+
+import re
+
+import pytest
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from devtools.simulation.world import SPEC
+from hearthline.operations.init import fit_window_to_replays
+from hearthline.operations.pay_defaults import fit_pay_defaults
+from hearthline.operations.replay_defaults import (
+    compute_default_shard_limit,
+    estimate_replay_ms,
+    fit_replay_count,
+    list_replay_warnings,
+)
+from hearthline.operations.risk import fit_committee_size
+from hearthline.operations.upgrade import list_upgrade_warnings
+from hearthline.pool.config_editing import override_parameters
+from hearthline.protocol.committees.replays import count_announced_replays
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import Stake
+from hearthline.protocol.rounds.admission import compute_cutoff_ms
+from hearthline.protocol.scoring.rules import compute_screening_capacity, plan_evidence
+from tests.support.simulation import create_pool
+
+STAKE = Stake(Parameters().minimum_stake, 1)
+
+
+def set_shard_size(size, **overrides):
+    return override_parameters(Parameters(**overrides), [f"shard_sequence_count={size}"])
+
+
+@pytest.mark.parametrize("validator_count", [1, 3, 7, 8, 12, 40, 400])
+def test_slowest_validator_finishes_the_replays_of_default_shards(validator_count):
+    size = compute_default_shard_limit(SPEC, Parameters(), validator_count, ())
+    parameters = fit_pay_defaults(SPEC, set_shard_size(size), validator_count, ())
+    replay_ms = estimate_replay_ms(SPEC, parameters)
+    own_count = count_announced_replays(parameters, validator_count, 100_000)
+    assert compute_cutoff_ms(parameters) + own_count * replay_ms < parameters.commit_window_ms
+    busy_ms = (own_count + parameters.replays_per_validator) * replay_ms + 64 * 1000
+    assert 0.6 * 540_000 < busy_ms <= 0.8 * 540_000
+    assert parameters.replays_per_validator >= 2
+    assert list_replay_warnings(SPEC, parameters, validator_count) == []
+
+
+@pytest.mark.parametrize(("validator_count", "worker_count"), [(4, 5), (4, 80), (12, 80), (40, 30)])
+def test_announced_replays_match_a_simulated_round(validator_count, worker_count):
+    pool = create_pool(validator_count, replays_per_validator=4)
+    workers = world.build_keys("worker", worker_count)
+    pool.vet_workers(workers)
+    pool.start_round(workers)
+    evidence = pool.run_until_final().body.evidence
+    replay_count = sum(len(item.reports) for item in (*evidence.samples, *evidence.audits))
+    expected_count = count_announced_replays(pool.machine.parameters, validator_count, worker_count)
+    assert expected_count == -(-replay_count // validator_count)
+
+
+def test_a_limit_on_workers_allows_longer_shards():
+    limits = [
+        compute_default_shard_limit(SPEC, parameters, 3, ())
+        for parameters in (Parameters(), Parameters(max_workers=6))
+    ]
+    assert limits[1] > 2 * limits[0]
+
+
+@pytest.mark.parametrize(("sequence_count", "expected_count"), [(64, 8), (1900, 2), (10**5, 1)])
+def test_long_shards_get_fewer_replays(sequence_count, expected_count):
+    spec = replace(SPEC, batch_sequence_count=64)
+    parameters = fit_replay_count(spec, set_shard_size(sequence_count), 400)
+    assert parameters.replays_per_validator == expected_count
+
+
+@pytest.mark.parametrize("batch_sequence_count", [16, 64])
+def test_400_validators_score_100000_workers_within_the_default_budget(batch_sequence_count):
+    spec = replace(SPEC, batch_sequence_count=batch_sequence_count)
+    parameters = fit_pay_defaults(spec, fit_committee_size(Parameters(), 400), 400, ())
+    assert parameters.max_workers >= 100_000 and parameters.scoring == Parameters().scoring
+    plan = plan_evidence(spec, parameters, 400, compute_screening_capacity(spec, parameters, 400))
+    assert plan.tokens_per_validator <= 33 * spec.batch_token_count
+
+
+def test_each_remedy_of_the_upgrade_warning_removes_it():
+    parameters = set_shard_size(3000)
+    (warning,) = list_upgrade_warnings(SPEC, parameters, [STAKE] * 14)
+    remedies = re.findall(r"(shard_sequence_count|commit_window_ms) to (\d[\d,]*\d)", warning)
+    assert len(remedies) == 2
+    for name, value in remedies:
+        fitted = override_parameters(parameters, [f"{name}={value.replace(',', '')}"])
+        assert list_upgrade_warnings(SPEC, fitted, [STAKE] * 14) == []
+    open_parameters = override_parameters(parameters, ["training.mode=open"])
+    assert list_upgrade_warnings(SPEC, open_parameters, [STAKE] * 14) == []
+
+
+@pytest.mark.parametrize("confirmed_count", [0, 3])
+def test_upgrade_after_a_restore_counts_unconfirmed_stakes(confirmed_count):
+    stakes = [STAKE] * confirmed_count + [Stake(0, 1, 9, False, STAKE)] * (14 - confirmed_count)
+    (warning,) = list_upgrade_warnings(SPEC, set_shard_size(3000), stakes)
+    assert "for 14 validator(s)" in warning
+
+
+@pytest.mark.parametrize("fixed_names", [[], ["commit_window_ms"], ["shard_sequence_count"]])
+def test_window_grows_for_the_shortest_default_shard_unless_the_operator_chose(fixed_names):
+    parameters, lines = set_shard_size(16, evaluation_time_ms=60_000), []
+    fitted = fit_window_to_replays(SPEC, parameters, 12, fixed_names, lines.append)
+    assert (fitted == parameters) == lines[0].startswith("Warning") == bool(fixed_names)
+    assert bool(list_replay_warnings(SPEC, fitted, 12)) == bool(fixed_names)
