@@ -33,8 +33,8 @@ MILESTONES = {
 CRASH_LEAD_MS = 2000
 
 
-def simulate_round(options, strategy, seed):
-    """Return a line on the last round of a pool."""
+def run_rounds(options, strategy, seed):
+    """Return a pool whose honest workers are vetted, and the record of its last round."""
     parameters = Parameters(
         min_ticket_bits=0,
         commit_window_ms=options.commit_window_s * 1000,
@@ -68,7 +68,9 @@ def simulate_round(options, strategy, seed):
     pool.is_entry_lost = lambda entry: options.one_wave and isinstance(entry, CloseWave)
     for index, colluding_share in enumerate((0, options.colluding)[-options.rounds :], 1):
         shares = {"colluding_share": colluding_share, "paused_share": options.paused}
-        start_hostile_round(pool, strategy, worker_count=options.workers, seed=seed, **shares)
+        start_hostile_round(
+            pool, strategy, worker_count=options.workers, are_vetted=True, seed=seed, **shares
+        )
         if options.late_pauses:
             pool.schedule_pauses(sorted(pool.offline))
             pool.offline.clear()
@@ -78,7 +80,13 @@ def simulate_round(options, strategy, seed):
             pool.offline.clear()
         if options.election_ms and index == options.rounds:
             pool.schedule_crash(CRASH_LEAD_MS, options.election_ms)
-        record = pool.run_until_final()
+        record = pool.run_until_final(3_600_000)
+    return pool, record
+
+
+def simulate_round(options, strategy, seed):
+    """Return a line on the last round of a pool."""
+    pool, record = run_rounds(options, strategy, seed)
     timeline_ms, audits = record.diagnostics.timeline_ms, record.body.audits
     deadline_ms, leaves = timeline_ms["reveal_deadline"], record.body.evidence.leaves
     seconds = [(timeline_ms[name] - deadline_ms) / 1000 for name in MILESTONES.values()]
@@ -100,7 +108,7 @@ def simulate_round(options, strategy, seed):
     )
 
 
-def main():
+def build_parser():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--strategies", nargs="+", default=list(STRATEGIES), choices=STRATEGIES)
     parser.add_argument("--seeds", type=int, nargs="+", default=[0])
@@ -129,12 +137,16 @@ def main():
         "election-ms": 1100,  # after the crash of the leader and a storage node; 0 for no crash
         "storage-nodes": 201,
         "shard-sequences": 16,
-        "rounds": 2,  # 1 has in-round audits of the reference workers, instead of later audits
+        "rounds": 2,  # the first leaves updates to audit
         "processes": 4,
     }
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=type(default), default=default)
-    options = parser.parse_args()
+    return parser
+
+
+def main():
+    options = build_parser().parse_args()
     print(
         f"{'strategy':22} seed{''.join(f'{name:>9}' for name in MILESTONES)} "
         "backups disputes audits slashed evaluations     GB"

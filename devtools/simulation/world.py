@@ -55,8 +55,9 @@ from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
 from hearthline.protocol.training.schedule import compute_procedure
 
-# A "copy" fails only a replay. Half of the checks of a "false-row" update fail too.
-Content = Literal["update", "copy", "false-row"]
+# A "copy" fails only a replay. Half of the checks of a "false-row" update fail too. A "poison" is a
+# copy with the largest gain.
+Content = Literal["update", "copy", "false-row", "poison"]
 
 SECRET = bytes(32)
 STORAGE_NODES = tuple(StorageNode(f"storage-{index}", "") for index in range(3))
@@ -137,12 +138,14 @@ def build_genesis(
     )
 
 
-def build_first_opening(validator_count: int, parameters: Parameters) -> RoundOpening:
+def build_first_opening(
+    validator_count: int, parameters: Parameters, spec: ModelSpec = SPEC
+) -> RoundOpening:
     """Return the opening of round 1 of a pool from `build_genesis`."""
     genesis = build_genesis(validator_count, parameters)
     assert genesis.configuration is not None
     return build_opening(
-        SPEC, build_initial_state(genesis, "0" * 64, genesis.configuration), "0" * 64
+        spec, build_initial_state(genesis, "0" * 64, genesis.configuration), "0" * 64
     )
 
 
@@ -161,6 +164,7 @@ def compute_update_digest(
 ) -> Digest:
     """Return the digest of the update of `worker`."""
     digest = hash_tagged(content, round_number, worker)
+    digest = "ff" + digest[2:] if content == "poison" else digest
     return digest[:48] + _FALSE_ROW_SUFFIX if content == "false-row" else digest
 
 

@@ -45,6 +45,7 @@ def build_operator_entry(rng, machine):
             entries.RegisterValidator(rng.choice(WORKERS), 10**9, str(number)),
             entries.SetStorageNodes(world.STORAGE_NODES[rng.randrange(4) :]),
             entries.SetPaused(False),
+            entries.VetWorkers(tuple(rng.sample(WORKERS, 3))),
         ]
     )
 
@@ -57,6 +58,7 @@ def run_batches(machine, build_extra_entries):
             for worker, content in zip(
                 WORKERS, ["copy", "false-row"] + ["update"] * 4, strict=True
             ):
+                batch.append(world.build_reservation(machine.pool_id, opening, worker))
                 batch += world.build_submission(machine.pool_id, opening, worker, now_ms, content)
             batch += build_storage_entries(machine)
         batch += [*validators.answer_tasks(), *scheduler.plan_entries(machine)]

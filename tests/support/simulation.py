@@ -31,13 +31,20 @@ def create_pool(validator_count, seed=0, **overrides):
 
 
 def open_machine(validator_count=4, batch_count=1000, **overrides):
-    """Return a state machine whose first round opened at time 0."""
+    """Return a state machine whose first round opened at time 0, with slots for the references."""
     genesis = world.build_genesis(
         validator_count, fit_parameters(validator_count, **overrides), batch_count
     )
     machine = StateMachine(world.encode_genesis(genesis), SECRET)
     machine.apply_batch(Batch(0, [SetStorageNodes(world.STORAGE_NODES)]))
+    reserve_reference_slots(machine)
     return machine
+
+
+def reserve_reference_slots(machine):
+    if opening := machine.get_opening():
+        for key in opening.parameters.reference_workers:
+            apply_entry(machine, world.build_reservation(machine.pool_id, opening, key))
 
 
 def apply_entry(machine, entry):
