@@ -66,9 +66,9 @@ class PayStudy:
         return record
 
     def run_remaining_audits(self, max_round_count: int = 1000) -> None:
-        """Run rounds without workers until nothing is pending."""
+        """Run rounds without workers until nothing is pending or deferred."""
         for _ in range(max_round_count):
-            if not self.pool.machine.get_status().pending_amount:
+            if not self.pool.machine.pool.vesting.needs_audits:
                 return
             self.run_round({})
         raise TimeoutError(f"pay is still pending after max_round_count ({max_round_count})")

@@ -103,6 +103,7 @@ class SimulatedPool:
             self.run_batch()
         self._proposals += map(build_reservation, late_workers)
         end_ms = machine.time_ms + int(self._timing.hop_ms)
+        end_ms = min(end_ms, (machine.time_ms + machine.get_status().commit_deadline_ms) // 2)
         while machine.time_ms <= end_ms:  # until the announcements have arrived
             self.run_batch()
         return self._context.view.announced_counts

@@ -120,8 +120,10 @@ def test_round_with_a_mistaken_window_can_be_abandoned_after_its_correction():
     ],
 )
 def test_slow_round_is_never_overdue(overrides, timing):
-    pool = SimulatedPool(20, build_parameters(**overrides), timing=timing)
-    pool.start_round(world.build_keys("worker", 100))
+    workers = world.build_keys("worker", 100)
+    parameters = build_parameters(reference_workers=tuple(workers), **overrides)
+    pool = SimulatedPool(20, parameters, timing=timing)
+    pool.start_round(workers)
     while pool.run_until_final(timeout_ms=1000) is None:
         assert not pool.machine.get_status().is_overdue
     assert pool.machine.time_ms > 2 * OVERDUE_MS

@@ -1,12 +1,15 @@
 """Reservations, the draw of open slots, and the slots of established keys."""
 
 import random
+from collections import Counter
 
 from devtools.simulation import world
 from hearthline.protocol.entries import ReservationEntry
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.messages import Receipt, Reservation, Slot
 from hearthline.protocol.rounds.admission import compute_ticket, count_ticket_bits, solve_ticket
+from hearthline.protocol.scoring.decisions import Standing
+from hearthline.protocol.scoring.measurements import ScoringConfig
 from hearthline.protocol.shards import derive_shard_seed
 from tests.support.simulation import advance_time, apply_entry, create_pool, open_machine
 
@@ -94,7 +97,7 @@ def test_rewarded_keys_keep_their_slots_through_a_flood_and_an_absence():
         pool.start_round(flood + present, unrevealed=flood)
         committed = [update.commit.key for update in pool.run_until_final().body.updates]
         assert committed[-len(present) :] == present
-        assert len(committed) == 20 - len(paid) + len(present)
+        assert len(committed) == 20  # the slot of the absent key goes to a ticket
 
 
 def test_rejected_updates_do_not_evict_keys_that_await_their_first_audit():
@@ -107,24 +110,60 @@ def test_rejected_updates_do_not_evict_keys_that_await_their_first_audit():
         assert set() < paid.intersection(honest) <= pool.machine.pool.established.standings.keys()
 
 
-def test_slot_of_an_absent_key_expires():
+def test_slot_of_an_absent_key_expires_but_it_stays_vetted():
     pool = create_pool(7)
     pool.start_round(WORKERS[:8])
     key = next(update.commit.key for update in pool.run_until_final().body.updates if update.reward)
-    is_established = []
+    has_claim = []
     for _ in range(4):
         pool.start_round(WORKERS[8:12])
         pool.run_until_final()
-        is_established.append(key in pool.machine.pool.established.standings)
-    assert is_established == [True, True, True, False]
+        has_claim.append(pool.machine.pool.established.standings[key].round_count > 0)
+    assert has_claim == [True, True, True, False]
+    assert pool.machine.pool.established.get_standing(key) is Standing.ELIGIBLE
 
 
 def test_established_keys_cannot_exclude_newcomers_or_hold_an_idle_pool():
-    pool, commit_counts = create_pool(7, max_workers=8), []
+    pool = create_pool(7, max_workers=8)
     for _ in range(3):
         pool.start_round(WORKERS[:8])
         pool.run_until_final()
-    for _ in range(12):
-        pool.start_round(WORKERS[8:16], unrevealed=WORKERS)
-        commit_counts.append(pool.run_until_final().header.commit_count)
-    assert (commit_counts[0], commit_counts[-1]) == (1, 8)
+    pool.start_round(WORKERS[8:16], unrevealed=WORKERS)
+    assert pool.run_until_final().header.commit_count == 8
+    pool.start_round(WORKERS[8:100] + WORKERS[:8], unrevealed=WORKERS)
+    committed = {update.commit.key for update in pool.run_until_final().body.updates}
+    assert len(committed) == 8 and len(committed - set(WORKERS[:8])) == 1
+
+
+def test_only_newcomers_are_limited_by_the_evaluation_budget():
+    pool = create_pool(7, scoring=ScoringConfig(evaluation_budget=8, gradient_batch_count=2))
+    pool.vet_workers(WORKERS[100:])
+    pool.start_round(WORKERS)
+    body = pool.run_until_final().body
+    assert Counter(update.standing for update in body.updates) == {
+        Standing.ELIGIBLE: 100,
+        Standing.UNVETTED: body.opening.newcomer_capacity,
+    }
+    assert body.opening.newcomer_capacity == 36
+
+
+def test_departed_unvetted_keys_keep_no_newcomer_out():
+    scoring = ScoringConfig(evaluation_budget=8, gradient_batch_count=2)
+    pool = create_pool(7, scoring=scoring, replays_per_validator=1)
+    for start in range(0, 180, 36):
+        pool.start_round(WORKERS[start : start + 36])
+        assert pool.run_until_final().header.commit_count == 36
+
+
+def test_held_slot_ends_at_the_cutoff():
+    pool = create_pool(7, max_workers=20)
+    pool.vet_workers(WORKERS[:10])
+    pool.reserve_slots(WORKERS[10:25] + WORKERS[:2], late_workers=WORKERS[2:10])
+    pool.submit_updates(WORKERS[:25])
+    standings = {item.commit.key: item.standing for item in pool.run_until_final().body.updates}
+    assert [standings.get(key) for key in WORKERS[:10]] == [
+        *[Standing.ELIGIBLE] * 2,
+        *[Standing.LATE] * 3,
+        *[None] * 5,
+    ]
+    assert len(standings) == 20

@@ -34,11 +34,11 @@ def test_newcomers_get_a_slot_while_the_pool_has_room():
 
 def test_keys_that_have_left_are_reported_and_paid_only_for_honest_updates():
     study = create_study(8, full_reward_worker_count=100)
-    assert run_changing_keys(study, 20) == [28] * 20
+    assert run_changing_keys(study, 30) == [28] * 30
     assert "keys that have left await" in study.pool.machine.get_status().audit_warning
     study.run_remaining_audits()
     expected = sum((Counter(get_rewards(record)) for record in study.records), Counter())
-    for number in range(20):
+    for number in range(30):
         assert sum(expected.pop(key, 0) for key in world.build_keys(f"false-{number}", 8))
     assert +study.vested_amounts == expected
     assert (study.pool.machine.get_status().audit_warning, list_problems(study)) == (None, [])
@@ -52,7 +52,7 @@ def test_keys_that_have_left_do_not_take_the_audits_of_those_that_stay():
 
 
 def test_keys_that_earn_once_and_leave_cannot_grow_the_ledger_without_bound():
-    pool = create_pool(7, replays_per_validator=4)
+    pool = create_pool(7, replays_per_validator=4, max_workers=500)
     limit = 50_000 + run_round(pool, 0).body.opening.capacity
     shards = (Shard(f"{index:064x}", SEED, 64) for index in range(limit - 130))
     sketch = world.compute_update_sketch(SEED)

@@ -12,9 +12,11 @@ from hearthline.operations.replay_defaults import fit_small_pool_replays
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.entries import AddAssignees
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring.measurements import ScoringConfig, ZeroReason
+from hearthline.protocol.scoring.decisions import ReplayVerdict
+from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import (
+    finish_round,
     get_finality_ms,
     list_events,
     run_hostile_round,
@@ -22,7 +24,7 @@ from tests.support.committees import (
     run_until,
     split_results,
 )
-from tests.support.simulation import create_pool
+from tests.support.simulation import create_pool, create_vetted_pool
 
 
 def test_a_copy_gets_no_weight_in_its_own_round_if_the_budget_covers_it():
@@ -77,12 +79,14 @@ def test_open_training_has_no_audits():
 
 @pytest.mark.parametrize("worker_count", [100, 1000])
 def test_replays_per_validator_do_not_depend_on_the_worker_count(worker_count):
-    pool = create_pool(12, scoring=ScoringConfig(evaluation_budget=36, gradient_batch_count=2))
+    pool = create_vetted_pool(12)
     assert run_round(pool, worker_count).header.commit_count == worker_count
-    pool.start_round(world.build_keys("worker", 100))
+    pool.start_round(world.build_keys("worker", worker_count))
     run_until(pool, lambda: pool.machine.committees.is_complete)
-    counts = Counter(key for key, _ in list_events(pool, tasks.AuditTask))
-    assert counts == dict.fromkeys(pool.validator_keys, 8)
+    events = list_events(pool, tasks.AuditTask)
+    earlier, own = (Counter(key for key, task in events if task.round_number == i) for i in (1, 2))
+    assert earlier == dict.fromkeys(pool.validator_keys, 8)
+    assert own.total() == 2 * 54 and max(own.values()) <= 10
 
 
 def test_a_failure_needs_more_auditors_than_a_pass():
@@ -126,7 +130,7 @@ def test_further_draws_do_not_let_colluders_decide_while_honest_auditors_are_abs
 def test_replays_that_outlast_a_round_finish_and_do_not_delay_finality():
     options = {"shard_sequence_count": 8192}  # 19 to 38 s per replay, in rounds of 15 s
     pool = create_pool(4, committee_size=3, training=TrainingConfig(**options))
-    records = [run_round(pool, 20) for _ in range(6)]  # too many for in-round audits
+    records = [run_round(pool, 20) for _ in range(6)]  # too many to wait for their replays
     assert not records[1].body.audits and any(item.header.vested_amount for item in records)
     open_pool = create_pool(4, committee_size=3, training=TrainingConfig(mode="open", **options))
     assert max(map(get_finality_ms, records)) < get_finality_ms(run_round(open_pool, 20)) + 200
@@ -136,8 +140,9 @@ def test_replays_that_outlast_a_round_finish_and_do_not_delay_finality():
 def test_an_absent_validator_does_not_stop_vesting(validator_count):
     pool = create_pool(validator_count)
     pool.offline = set(pool.validator_keys[:1])
-    reward = run_round(pool, 20).header.worker_reward
-    assert sum(run_round(pool, 0).header.vested_amount for _ in range(6)) == reward
+    headers = [run_round(pool, count).header for count in (20, *[0] * 6)]
+    reward = headers[0].worker_reward + headers[0].deferred_amount
+    assert sum(header.vested_amount for header in headers) == reward
 
 
 @pytest.mark.parametrize(("validator_count", "offline_count"), [(4, 1), (7, 3)])
@@ -152,7 +157,8 @@ def test_replays_of_absent_validators_do_not_use_up_later_budgets(validator_coun
 def test_a_validator_that_leaves_is_replaced_in_an_unfinished_audit():
     pool = create_pool(12)
     pool.scheduler.plan_entries = lambda machine: []
-    reward = run_round(pool, 14).header.worker_reward
+    header = run_round(pool, 24).header
+    reward = header.worker_reward + header.deferred_amount - header.vested_amount
     pool.offline = set(pool.validator_keys[:1])
     vested_amount = run_round(pool, 0).header.vested_amount
     assert 0 < vested_amount < reward
@@ -163,15 +169,17 @@ def test_a_validator_that_leaves_is_replaced_in_an_unfinished_audit():
     assert vested_amount + record.header.vested_amount == reward
 
 
-def test_unrevealed_commits_neither_end_in_round_audits_nor_get_one():
+def test_unrevealed_commits_take_no_replay_from_vetted_keys():
     pool, flood = create_pool(7), world.build_keys("flood", 50)
     workers = world.build_keys("worker", 6)
-    pool.start_round(workers[1:])
+    pool.start_round(workers)
     pool.run_until_final()
     pool.start_round(flood + workers, unrevealed=flood)
-    run_until(pool, lambda: pool.machine.committees.is_scored)
-    assert {task.shard.worker for _, task in list_events(pool, tasks.AuditTask)} == set(workers)
-    assert {item.target.shard.worker for item in pool.run_until_final().body.audits} == set(workers)
+    body = finish_round(pool).body
+    assert {item.commit.key: item.replay for item in body.updates if item.reveal} == dict.fromkeys(
+        workers, ReplayVerdict.CONFIRMED
+    )
+    assert not body.audits
 
 
 def test_small_jury_does_not_limit_the_auditors():

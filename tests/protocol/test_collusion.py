@@ -10,6 +10,7 @@ from hearthline.bench.coalition.view import Coalition
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.entries import CloseWave
 from hearthline.protocol.records import Phase
+from hearthline.protocol.scoring.decisions import DeferralReason, Standing
 from hearthline.protocol.scoring.measurements import ScoringConfig, ZeroReason
 from tests.support.committees import (
     finish_round,
@@ -26,8 +27,14 @@ from tests.support.simulation import create_pool
 def test_strategy_changes_no_result(strategy):
     pool = create_pool(27, seed=1)
     run_round(pool, 30)  # leaves updates to audit
-    record = run_hostile_round(pool, strategy)
-    assert record.header.accepted_count > 70 and record.header.passed_audit_count
+    record = run_hostile_round(pool, strategy, 200, are_vetted=True)
+    updates = [item for item in record.body.updates if item.standing is Standing.ELIGIBLE]
+    useful = [item for item in updates if item.measurement.gain > 0]
+    assert len(useful) > 100 and record.header.passed_audit_count
+    # Colluders take only the weight of their own samples, and of nothing else.
+    unmerged = {item.commit.key for item in useful if not item.weight}
+    assert unmerged <= {sample.worker for sample in record.body.evidence.samples}
+    assert record.header.accepted_count > 70 and record.header.fallback_reason is None
 
 
 @pytest.mark.parametrize("worker_count", [50, 1000])
@@ -72,9 +79,10 @@ def test_colluders_add_bounded_work(strategy):
     def count_evaluations(**shares):
         pool = create_pool(100)
         run_hostile_round(pool, strategy, 1200, **shares)
-        return max(
-            map(pool.get_evaluation_count, set(pool.validator_keys) - pool.coalition.validator_keys)
-        )
+        honest_keys = set(pool.validator_keys) - pool.coalition.validator_keys
+        evaluations, replays = zip(*map(pool.split_work, honest_keys), strict=True)
+        assert max(replays) <= 2 * pool.machine.parameters.replays_per_validator
+        return max(evaluations)
 
     assert count_evaluations() <= 1.3 * count_evaluations(colluding_share=0, paused_share=0)
 
@@ -87,7 +95,7 @@ def test_round_waits_while_only_colluders_are_online():
     assert pool.run_until_final(120_000) is None
     assert "validators" in pool.machine.get_status().waiting_for
     pool.offline.clear()
-    assert finish_round(pool).header.accepted_count
+    assert finish_round(pool).header.paid_count > 100
 
 
 @pytest.mark.parametrize(
@@ -126,8 +134,11 @@ def test_false_rows_are_confirmed_without_a_dispute():
     record = run_round(create_pool(20), 100, contents=dict.fromkeys(workers[:50], "false-row"))
     rejected = [update for update in record.body.updates if update.has_false_row]
     assert len(rejected) >= 47 and record.header.jury_count == 0
-    assert {(item.zero_reason, item.reward) for item in rejected} == {
-        (ZeroReason.NOT_FROM_SHARD, 0)
+    assert {
+        (item.zero_reason or item.deferral_reason, item.reward, item.weight) for item in rejected
+    } == {
+        (ZeroReason.NOT_FROM_SHARD, 0, 0),  # by a replay
+        (DeferralReason.FALSE_ROW, 0, 0),
     }
     repeated = [
         index for item in record.body.evidence.confirmations for index in item.update_indexes
@@ -136,22 +147,23 @@ def test_false_rows_are_confirmed_without_a_dispute():
 
 
 def test_commitments_without_a_reveal_cause_no_task_and_no_pay():
-    pool, workers = create_pool(20), world.build_keys("worker", 500)
+    workers = world.build_keys("worker", 500)
+    pool = create_pool(20, reference_workers=tuple(workers[:1]))
     pool.start_round(workers, unrevealed=set(workers[1:]))
     run_until(pool, lambda: pool.machine.committees.is_scored)
     assert len(list_events(pool, tasks.UpdateRevealed | tasks.UpdateTask)) == 2 * 7
     assert [len(leaf.answers.reports) for leaf in finish_round(pool).body.evidence.leaves] == [7]
 
 
-@pytest.mark.parametrize("reveal_count", [10, 200])
+@pytest.mark.parametrize("reveal_count", [10, 180])
 def test_unrevealed_commitments_leave_each_member_a_row_of_every_reveal(reveal_count):
     pool = create_pool(7, scoring=ScoringConfig(evaluation_budget=16))
-    workers = world.build_keys("worker", 200)
+    workers = world.build_keys("worker", 180)
     pool.start_round(workers, unrevealed=set(workers[reveal_count:]))
-    run_until(pool, lambda: pool.machine.committees.is_scored)
+    run_until(pool, lambda: pool.machine.get_status().reveal_count == reveal_count)
     events = list_events(pool, tasks.UpdateRevealed)
     body = finish_round(pool).body
-    assert len(body.updates) == body.opening.capacity == len(workers)
+    assert len(body.updates) == body.opening.newcomer_capacity == len(workers)
     assert len(events) == 7 * reveal_count and body.challenge.rules.row_check_percent == 100
 
 

@@ -31,13 +31,13 @@ from tests.support.committees import (
     run_hostile_round,
     run_until,
 )
-from tests.support.simulation import build_parameters, create_pool, open_machine
+from tests.support.simulation import VettedPool, build_parameters, create_vetted_pool, open_machine
 
 WORKERS = world.build_keys("worker", 400)
 
 
 def test_early_reveals_are_scored_and_summed_before_the_deadline():
-    pool = create_pool(20, reveal_window_ms=60_000)
+    pool = create_vetted_pool(20, reveal_window_ms=60_000)
     pool.start_round(WORKERS)
     run_until(pool, lambda: pool.machine.get_status().phase is not Phase.REVEAL)
     sums = pool.machine.committees.merge.levels[0]
@@ -46,7 +46,7 @@ def test_early_reveals_are_scored_and_summed_before_the_deadline():
 
 
 def test_backups_for_absent_members_download_during_the_reveal_window():
-    pool = create_pool(20, reveal_window_ms=60_000)
+    pool = create_vetted_pool(20, reveal_window_ms=60_000)
     pool.offline = {
         pool.validator_keys[item] for item in predict_draws(pool, 400).committees[0][:4]
     }
@@ -70,7 +70,7 @@ def test_backups_for_slow_members_do_not_multiply_the_work(validator_count, spee
 
 @pytest.mark.parametrize(("validator_count", "absent_count"), [(7, 1), (20, 3), (60, 9)])
 def test_grace_does_not_repeat_an_outage(validator_count, absent_count):
-    pool = create_pool(validator_count)
+    pool = create_vetted_pool(validator_count)
     machine, keys = pool.machine, pool.validator_keys
     pool.start_round(WORKERS[: 6 * validator_count])
     run_until(pool, lambda: machine.time_ms >= machine.get_status().reveal_deadline_ms - 300)
@@ -81,7 +81,7 @@ def test_grace_does_not_repeat_an_outage(validator_count, absent_count):
 
 
 def test_leaf_does_not_wait_for_backups_that_its_quorum_does_not_need():
-    pool = create_pool(60, jury_size=5)
+    pool = create_vetted_pool(60, jury_size=5)
     members = {pool.validator_keys[item] for item in predict_draws(pool, 1).committees[0]}
     pool.start_round(WORKERS[:1])
     attempt = pool.machine.committees.attempt
@@ -97,7 +97,7 @@ def test_leaf_does_not_wait_for_backups_that_its_quorum_does_not_need():
 
 
 def test_backups_do_not_shorten_the_grace_period_of_members():
-    pool = create_pool(20, grace_ms=5000)
+    pool = create_vetted_pool(20, grace_ms=5000)
     draws = predict_draws(pool, 22)
     member = pool.validator_keys[draws.committees[0][0]]
     pool.offline = {member}
@@ -117,14 +117,14 @@ def test_a_pool_that_is_merely_slow_gets_few_backups():
     parameters = build_parameters(evaluation_time_ms=1000)
     pool = SimulatedPool(40, parameters, timing=Timing(speed_range=(1.0, 1.2)))
     pool.start_round(WORKERS)
-    run_until(pool, lambda: pool.machine.committees.is_scored)
     leaves = pool.machine.committees.attempt.waves.leaves
+    finish_round(pool)
     assert 16 * sum(leaf.draw_count > 7 for leaf in leaves) <= len(leaves)
 
 
 def test_no_validator_reads_whole_sums_of_a_large_model():
     spec = replace(world.SPEC, layout=(TensorSpec("adapter", (20_000_000,)),))
-    pool = SimulatedPool(20, build_parameters(), spec=spec)
+    pool = VettedPool(20, build_parameters(), spec=spec)
     pool.start_round(WORKERS[:43])
     run_until(pool, lambda: pool.machine.committees.mean)
     sums = [task for _, task in list_events(pool, tasks.SumTask) if not task.part_length]
@@ -135,7 +135,7 @@ def test_no_validator_reads_whole_sums_of_a_large_model():
 
 @pytest.mark.parametrize("lost_type", [SumEntry, MeanEntry, ModelEntry, AddAssignees])
 def test_round_recovers_from_lost_entries(lost_type):
-    pool = create_pool(20)
+    pool = create_vetted_pool(20)
     pool.start_round(WORKERS[:30])
     run_until(pool, lambda: pool.machine.committees.gradient)
     pool.offline = set(pool.validator_keys[:8])
@@ -147,7 +147,7 @@ def test_round_recovers_from_lost_entries(lost_type):
 
 @pytest.mark.parametrize("forgets", [False, True])
 def test_only_the_sums_of_a_failed_storage_node_are_recomputed(forgets):
-    pool = create_pool(20)
+    pool = create_vetted_pool(20)
     pool.start_round(WORKERS[:30])
     merge = pool.machine.committees.merge
     run_until(pool, lambda: merge.levels[1])
@@ -170,7 +170,10 @@ def test_each_join_node_in_turn_gets_all_sums_of_a_stalled_round():
         sums = [item.task for item in pool.machine.committees.merge.outputs]
         return {tuple(list_sum_nodes(storage, None, 1, task)) for task in sums}
 
-    pool, storage = create_pool(20), SimpleNamespace(rank_join_nodes=lambda *_: ["a", "b", "c"])
+    pool, storage = (
+        create_vetted_pool(20),
+        SimpleNamespace(rank_join_nodes=lambda *_: ["a", "b", "c"]),
+    )
     pool.is_entry_lost = lambda entry: isinstance(entry, MeanEntry)
     pool.start_round(WORKERS[:30])
     run_until(pool, lambda: pool.machine.committees.merge.inputs.total_weight)
@@ -184,7 +187,7 @@ def test_each_join_node_in_turn_gets_all_sums_of_a_stalled_round():
 
 @pytest.mark.parametrize("name", ["gradient", "mean"])
 def test_round_recovers_from_the_loss_of_a_pooled_result(name):
-    pool = create_pool(8)
+    pool = create_vetted_pool(8)
     pool.start_round(WORKERS[:10])
     run_until(pool, lambda: getattr(pool.machine.committees, name))
     pool.down_storage_nodes.update(getattr(pool.machine.committees, name).holders)
@@ -193,7 +196,7 @@ def test_round_recovers_from_the_loss_of_a_pooled_result(name):
 
 
 def test_lost_gradient_uploads_restart_the_attempt():
-    pool = create_pool(8)
+    pool = create_vetted_pool(8)
     pool.start_round(WORKERS[:10])
     gradients = pool.machine.committees.attempt.gradients
     run_until(pool, lambda: gradients.total)
@@ -202,7 +205,7 @@ def test_lost_gradient_uploads_restart_the_attempt():
 
 
 def test_each_validator_measures_one_part_of_one_candidate_step():
-    pool = create_pool(60, jury_size=5)
+    pool = create_vetted_pool(60, jury_size=5)
     pool.start_round(WORKERS[:10])
     run_until(pool, lambda: pool.machine.committees.step_losses)
     events = [(key, task) for key, task in list_events(pool, tasks.StepTask) if task.step]

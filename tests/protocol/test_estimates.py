@@ -5,8 +5,9 @@ from msgspec.structs import replace
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from hearthline.protocol.committees.entries import EstimateWeights, SumEntry
+from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import finish_round, list_entries, run_until
-from tests.support.simulation import build_parameters
+from tests.support.simulation import VettedPool, build_parameters
 
 WORKERS = world.build_keys("worker", 200)
 
@@ -17,7 +18,8 @@ def start_round(late_count, contents=None, **overrides):
         min_preview_update_size=1, reveal_window_ms=30_000, grace_ms=5000, **overrides
     )
     training = replace(parameters.training, shard_sequence_count=16)
-    pool = SimulatedPool(20, replace(parameters, training=training))
+    pool_type = SimulatedPool if training.mode == "open" else VettedPool  # to screen all updates
+    pool = pool_type(20, replace(parameters, training=training))
     pool.start_round(WORKERS, contents)
     stop_ms = pool.machine.get_status().reveal_deadline_ms - 2000
     run_until(pool, lambda: pool.machine.time_ms >= stop_ms)
@@ -34,7 +36,8 @@ def test_sums_finish_within_an_absent_members_grace_period_and_do_not_shorten_it
 
 
 def test_late_members_false_rows_replace_the_estimates_and_nobody_is_penalized(monkeypatch):
-    pool = start_round(1, dict.fromkeys(WORKERS[::2], "false-row"))
+    training = TrainingConfig(mode="open")  # under which a false row takes the weight
+    pool = start_round(1, dict.fromkeys(WORKERS[::2], "false-row"), training=training)
     committees, compute_check = pool.machine.committees, world.compute_true_row_check
     draws, index = committees.attempt.context.draws, committees.registry.indexes[min(pool.offline)]
     late_seeds = {draws.derive_check_seed(update_index, index) for update_index in range(200)}

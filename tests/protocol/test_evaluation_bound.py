@@ -1,37 +1,43 @@
-"""Admission keeps a validator's evaluations within the budget."""
+"""A validator's work does not grow with the number of workers, none of which is refused."""
 
 import pytest
+from msgspec.structs import replace
 
 from devtools.simulation import world
+from devtools.simulation.pool import SimulatedPool
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import ScoringConfig
-from hearthline.protocol.scoring.rules import compute_capacity, plan_evidence
+from hearthline.protocol.scoring.rules import compute_newcomer_capacity
 from tests.support.committees import run_round
-from tests.support.simulation import create_pool
+from tests.support.simulation import build_parameters
 
 
-def count_commits_and_evaluations(worker_count):
-    pool = create_pool(14, scoring=ScoringConfig())
+def measure_work(worker_count, vetted_count=0, batch_size=64):
+    """Return the commit count, and the most evaluations and replays of one of 14 validators."""
+    spec = replace(world.SPEC, batch_sequence_count=batch_size)
+    pool = SimulatedPool(14, build_parameters(scoring=ScoringConfig()), spec=spec)
+    pool.vet_workers(world.build_keys("worker", vetted_count))
     header = run_round(pool, worker_count).header
-    return header.commit_count, max(map(pool.get_evaluation_count, pool.validator_keys))
+    evaluations, replays = zip(*map(pool.split_work, pool.validator_keys), strict=True)
+    return header.commit_count, max(evaluations), max(replays)
 
 
-def test_four_times_the_admitted_workers_cost_at_most_a_quarter_more_evaluations():
-    _, base_count = count_commits_and_evaluations(250)
-    commit_count, evaluation_count = count_commits_and_evaluations(1000)
-    assert commit_count == 1000
-    assert evaluation_count <= min(64, 1.25 * base_count)
+def test_four_times_the_newcomers_cost_at_most_a_quarter_more_evaluations():
+    commit_count, evaluation_count, _ = measure_work(920)
+    assert commit_count == 920
+    assert evaluation_count <= min(64, 1.25 * measure_work(230)[1])
 
 
-def test_workers_beyond_the_capacity_add_no_evaluations():
+def test_newcomers_beyond_the_capacity_add_no_evaluations():
     loss_vote_count = 4
-    commit_count, evaluation_count = count_commits_and_evaluations(2000)
-    assert 1000 < commit_count == compute_capacity(world.SPEC, Parameters(), 14)
-    assert evaluation_count <= 1.25 * count_commits_and_evaluations(500)[1]
+    commit_count, evaluation_count, _ = measure_work(2000)
+    assert 900 < commit_count == compute_newcomer_capacity(world.SPEC, Parameters(), 14)
+    assert evaluation_count <= 1.25 * measure_work(500)[1]
     assert evaluation_count <= ScoringConfig().evaluation_budget + loss_vote_count + 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K28")
-def test_four_times_the_workers_cost_at_most_a_quarter_more_evaluations():
-    plans = [plan_evidence(world.SPEC, Parameters(), 14, count) for count in (500, 2000)]
-    assert plans[1].tokens_per_validator <= 1.25 * plans[0].tokens_per_validator
+@pytest.mark.parametrize("batch_size", [64, 16])
+def test_four_times_the_workers_cost_at_most_a_quarter_more_evaluations(batch_size):
+    base, larger = (measure_work(count, count - 200, batch_size) for count in (500, 2000))
+    assert larger[0] == 2000
+    assert larger[1] <= min(64, 1.25 * base[1]) and larger[2] == base[2]

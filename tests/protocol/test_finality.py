@@ -12,7 +12,7 @@ from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.records import compute_body_digest, compute_header_digest, is_header_signed
 from hearthline.protocol.rounds import finality
-from tests.support.simulation import create_pool
+from tests.support.simulation import create_pool, create_vetted_pool
 
 
 def test_pool_signs_the_header_whose_digests_cover_the_stored_bytes():
@@ -60,12 +60,12 @@ def test_preparing_finality_between_batches_does_not_change_the_record(monkeypat
 
 
 def test_final_batch_of_a_prepared_round_settles_no_worker_and_no_leaf(monkeypatch):
-    pool = create_pool(7)
+    pool = create_vetted_pool(7)
     pool.start_round(world.build_keys("worker", 80))
     expected, machine = pool.run_until_final(), StateMachine(pool.genesis_json, pool.secret)
     for batch in pool.log[:-1]:
         machine.apply_batch(batch)
     list(machine.prepare_finality())
     monkeypatch.delattr(finality, "UpdateResult")
-    monkeypatch.delattr(pay, "_pay_rows")
+    monkeypatch.delattr(pay, "PRODUCT_TOKEN_COUNT")  # which the pay of each leaf needs
     assert machine.apply_batch(pool.log[-1]).record == expected

@@ -54,8 +54,8 @@ def test_no_leaf_that_can_lock_waits_for_more_than_one_batch(strategy):
             leaf
             for leaf in waves.leaves
             if leaf.is_open
-            and not any(item.is_open for item in leaf.confirmations)
-            and leaf.compute_lock_ms() <= leaf.registry.clock_ms
+            and (lock := leaf.find_lock())
+            and lock.clock_ms <= leaf.registry.clock_ms
         }
         assert not lockable & previous and pool.machine.time_ms < 600_000
         previous = lockable

@@ -11,7 +11,13 @@ from hearthline.protocol.messages import Receipt
 from hearthline.protocol.pool_state import build_initial_state
 from hearthline.protocol.records import DisclosedBatches, Phase
 from hearthline.protocol.scoring.measurements import ZeroReason
-from tests.support.simulation import advance_time, apply_entry, build_parameters, open_machine
+from tests.support.simulation import (
+    advance_time,
+    apply_entry,
+    build_parameters,
+    open_machine,
+    reserve_reference_slots,
+)
 
 WORKER, OTHER_WORKER = world.build_keys("worker", 2)
 REVEAL_DEADLINE_MS = 14_000
@@ -33,7 +39,7 @@ def change_key(entry, key):
 
 @pytest.fixture
 def machine():
-    """A machine in which WORKER and OTHER_WORKER need no ticket."""
+    """A machine in which WORKER and OTHER_WORKER have slots."""
     return open_machine(reference_workers=(WORKER, OTHER_WORKER))
 
 
@@ -162,6 +168,7 @@ def test_new_stake_waits_and_a_repeated_deposit_counts_once(machine):
 def test_skipped_rounds_and_their_batches_are_never_used(machine, reveal):
     used_count = len(machine.get_disclosed_batches().score)
     apply_entry(machine, entries.SkipRounds(5))
+    reserve_reference_slots(machine)
     apply_entry(machine, build_submission(machine)[0])
     advance_time(machine, machine.time_ms + 2100)
     assert machine.get_opening().round_number == 5
@@ -258,6 +265,7 @@ def test_withdrawn_segment_is_not_used_from_the_next_round_on(machine):
     apply_entry(machine, entries.WithdrawData(0))
     first_batches = []
     for _ in range(2):
+        reserve_reference_slots(machine)
         apply_entry(machine, build_submission(machine)[0])
         (record,) = advance_time(machine, machine.time_ms + REVEAL_DEADLINE_MS + 300)
         first_batches.append(record.body.score_batches[0])
@@ -269,6 +277,7 @@ def test_restore_skips_batches_of_a_segment_that_is_added_again():
     apply_entry(machine, entries.SkipRounds(5))
     segment = replace(machine.pool.data[0], held_out_root="1" * 64, held_out_batch_count=100)
     apply_entry(machine, entries.AddData(segment))
+    reserve_reference_slots(machine)
     apply_entry(machine, build_submission(machine)[0])
     advance_time(machine, 2100)
     assert machine.get_disclosed_batches().score[0] == (1, 4 * 3 - 6)

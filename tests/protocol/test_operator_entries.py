@@ -69,7 +69,8 @@ def run_batches(machine, build_extra_entries):
             records.append(record)
     headers = [record.header for record in records]
     pending = sum(
-        item.worker_reward - item.vested_amount - item.forfeited_amount for item in headers
+        item.worker_reward + item.released_amount - item.vested_amount - item.forfeited_amount
+        for item in headers
     )
     assert pending == sum(account.amount for account in machine.pool.vesting.accounts.values())
     return records

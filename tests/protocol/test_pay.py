@@ -17,6 +17,7 @@ from hearthline.protocol.committees.input_digests import compute_audit_input_dig
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.pool_state import decode_state
 from hearthline.protocol.training.procedure import TrainingConfig
+from tests.support.committees import hold_replays
 from tests.support.simulation import apply_entry, create_pool
 
 WORKERS, SYBILS = world.build_keys("worker", 4), world.build_keys("sybil", 40)
@@ -138,7 +139,8 @@ def test_unaudited_updates_do_not_renew_slots_in_a_full_pool():
     for _ in range(5):
         study.run_round(FALSE_WORKS)
         state = study.pool.machine.pool
-        holder_counts.append(len(state.established.select_slot_holders(state.parameters, 40)))
+        opening = study.records[0].body.opening
+        holder_counts.append(len(state.established.select_slot_holders(opening)))
     assert holder_counts[0] == 32
     assert holder_counts[-1] <= sum(record.header.failed_audit_count for record in study.records)
 
@@ -209,6 +211,7 @@ def test_unanswerable_audits_do_not_block_others_and_end_once_they_are_answered(
     validator_count, unanswerable_count
 ):
     study, keys = create_study(validator_count), SYBILS[:unanswerable_count]
+    hold_replays(study.pool)
     reward = study.run_round(dict.fromkeys(keys, HONEST_WORK)).header.worker_reward
     targets = study.pool.machine.pool.vesting.list_samples()
     input_digests = {compute_audit_input_digest(1, target.shard) for target in targets}

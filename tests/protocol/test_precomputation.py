@@ -93,8 +93,6 @@ def test_four_fast_colluders_cannot_confirm_false_rows_in_a_full_pool():
     parameters = build_parameters(seats_per_validator=1, scoring=scoring, **durations_ms)
     pool = SimulatedPool(13, parameters, timing=Timing(speed_range=(1, 1)))  # the slowest supported
     start_accusing_round(pool, workers)
-    leaves = pool.machine.committees.attempt.waves.leaves
-    run_until(pool, lambda: leaves and leaves[0].confirmations)
     body = finish_round(pool).body
     assert len(body.updates) == len(workers) and body.challenge.rules.row_check_percent == 100
     assert not any(update.has_false_row for update in body.updates)

@@ -7,7 +7,6 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
-from devtools.simulation.pool import SimulatedPool
 from hearthline.protocol.arithmetic.previews import decode_preview, encode_preview, has_previews
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.crypto import compute_digest
@@ -16,7 +15,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import run_round
-from tests.support.simulation import build_parameters
+from tests.support.simulation import VettedPool, build_parameters
 
 VALUE_COUNT, SEED = 300_001, "0" * 64
 ROW_GAINS = np.array([5, -7], np.int32)
@@ -55,7 +54,7 @@ def test_long_shards_are_measured_exactly():
 def test_committees_download_previews_and_sign_their_digests():
     byte_counts = []
     for size in (10**9, 16_000_000):
-        pool = SimulatedPool(
+        pool = VettedPool(
             20, build_parameters(min_preview_update_size=size), spec=build_spec(20_000_000)
         )
         record = run_round(pool, 400)

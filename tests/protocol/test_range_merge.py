@@ -7,15 +7,13 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
-from devtools.simulation.pool import SimulatedPool, start_hostile_round
+from devtools.simulation.pool import start_hostile_round
 from devtools.simulation.timing import Timing
 from hearthline.protocol.committees import tasks
-from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.committees.entries import (
     AddAssignees,
     CloseWave,
     ReissueTask,
-    ReportEntry,
     SumEntry,
 )
 from hearthline.protocol.committees.leaves import Leaf
@@ -23,15 +21,17 @@ from hearthline.protocol.entries import HeartbeatEntry, RevealEntry, StorageStop
 from hearthline.scheduler.hedging import BackupPlanner
 from tests.support.committees import (
     finish_round,
+    hold_replays,
     list_events,
-    predict_draws,
+    release_entries,
     run_round,
     run_until,
 )
 from tests.support.simulation import (
+    VettedPool,
     apply_entry,
     build_parameters,
-    create_pool,
+    create_vetted_pool,
 )
 
 WORKERS = world.build_keys("worker", 200)
@@ -40,7 +40,7 @@ WORKERS = world.build_keys("worker", 200)
 def create_preview_pool(seed=0, timing=None, **overrides):
     parameters = build_parameters(min_preview_update_size=1, reveal_window_ms=30_000, **overrides)
     training = replace(parameters.training, shard_sequence_count=16)
-    return SimulatedPool(20, replace(parameters, training=training), seed, timing)
+    return VettedPool(20, replace(parameters, training=training), seed, timing)
 
 
 def start_round_with_silent_node(pool):
@@ -56,7 +56,7 @@ def start_round_with_silent_node(pool):
 
 
 def test_only_scoring_precedes_the_seal_and_a_timely_straggler_gets_a_leaf():
-    pool = create_pool(20)
+    pool = create_vetted_pool(20)
     reveal, machine = start_round_with_silent_node(pool), pool.machine
     assert pool.run_until_final(15_000) is None
     assert len(machine.committees.attempt.updates) == 50
@@ -69,31 +69,24 @@ def test_only_scoring_precedes_the_seal_and_a_timely_straggler_gets_a_leaf():
 
 
 def test_provisional_sum_is_replaced_if_a_weight_changes_and_nobody_is_penalized():
-    """The only members whose row check fails report after the sum of the quorum's weights."""
-
-    for seed in range(100):
-        pool = create_pool(7, seed, grace_ms=5000, replays_per_validator=1)
-        draws = predict_draws(pool, 2)
-        checkers = [item for item in range(7) if int(draws.derive_check_seed(0, item)[:4], 16) % 2]
-        if len(checkers) == 2:
-            break
-    pool.start_round(WORKERS[:2], {WORKERS[0]: "false-row"})
-    run_until(pool, lambda: pool.machine.committees.gradient)
-    pool.offline = {pool.validator_keys[item] for item in checkers}
+    """The replays of a false update arrive after the sum of the probable weights."""
+    pool = create_vetted_pool(7)
+    pool.start_round(WORKERS[:2], {WORKERS[0]: "poison"})
+    held = hold_replays(pool)
     merge = pool.machine.committees.merge
     run_until(pool, lambda: any(item.entry for item in merge.levels[0]))
-    (provisional,) = merge.levels[0]
+    provisional = merge.levels[0][0]
     assert not pool.machine.committees.is_scored and not merge.inputs.sums
-    pool.offline = set()
+    release_entries(pool, held)
     body = finish_round(pool).body
-    assert body.updates[0].has_false_row
+    assert not body.updates[0].weight
     assert body.updates[0].reveal.digest in {item.blob.digest for item in provisional.task.inputs}
     assert provisional.entry.message not in body.evidence.sums
     assert all(result.reward and not result.slashed for result in body.validators)
 
 
 def test_unchanged_provisional_sums_are_not_repeated():
-    pool = create_pool(20, grace_ms=2000)
+    pool = create_vetted_pool(20, grace_ms=2000)
     pool.start_round(WORKERS[:30])
     run_until(pool, lambda: pool.machine.committees.gradient)
     pool.offline = set(pool.validator_keys[:1])
@@ -138,7 +131,7 @@ def test_updates_of_a_stopped_downloader_are_divided_among_several_validators(le
 @pytest.mark.parametrize("seed", range(12))
 def test_model_is_exact_under_random_scheduler_entries_and_faults(seed):
     rng, timing = random.Random(seed), Timing(hop_ms=150, bytes_per_ms=10_000)
-    pool = SimulatedPool(20, build_parameters(), seed, timing)
+    pool = VettedPool(20, build_parameters(), seed, timing)
     pool = create_preview_pool(seed, timing) if seed % 2 else pool
     strategy = rng.choice(["mixed", "corrupt_model", "stall_selectively", "accuse_workers"])
     start_hostile_round(pool, strategy, worker_count=80, colluding_share=0.15, paused_share=0)
@@ -160,7 +153,7 @@ def test_model_is_exact_under_random_scheduler_entries_and_faults(seed):
 
 
 def test_idle_batches_and_plans_do_not_examine_every_open_leaf(monkeypatch):
-    pool = create_pool(40, grace_ms=60_000)
+    pool = create_vetted_pool(40, grace_ms=60_000)
     pool.start_round(WORKERS)
     run_until(pool, lambda: pool.machine.committees.gradient)
     pool.offline = set(pool.validator_keys[:4])
@@ -177,7 +170,7 @@ def test_idle_batches_and_plans_do_not_examine_every_open_leaf(monkeypatch):
 def test_slow_links_do_not_multiply_the_sums():
     def count_bytes(bytes_per_ms):
         parameters = build_parameters(reveal_window_ms=60_000)
-        pool = SimulatedPool(40, parameters, timing=Timing(bytes_per_ms=bytes_per_ms))
+        pool = VettedPool(40, parameters, timing=Timing(bytes_per_ms=bytes_per_ms))
         run_round(pool, 400)
         return sum(validator.link.unit_count for validator in pool.validators.values())
 
@@ -187,25 +180,15 @@ def test_slow_links_do_not_multiply_the_sums():
 @pytest.mark.parametrize("content", ["update", "copy"])
 def test_open_audits_delay_no_bundle_sum(content):
     """The replays take until after the first wave's sums. A failed one then changes a weight."""
-    pool = create_preview_pool(reference_workers=tuple(WORKERS[:10]))
-    machine, held = pool.machine, []
+    pool = create_preview_pool(replays_per_validator=120)  # which covers all workers
     pool.start_round(WORKERS, dict.fromkeys(WORKERS[:10], content))
-
-    def hold_replay(entry):
-        task_id = entry.message.body.task_id if isinstance(entry, ReportEntry) else None
-        is_replay = isinstance(machine.committees.registry.open_tasks.get(task_id), Audit)
-        held.extend([entry] * is_replay)
-        return is_replay
-
-    pool.is_entry_lost = hold_replay
+    machine, held = pool.machine, hold_replays(pool)
     attempt = machine.committees.attempt
     run_until(pool, lambda: attempt.waves.closed_count)
     sums, end_ms = attempt.merge.levels[0][:20], machine.time_ms + 2500
     run_until(pool, lambda: machine.time_ms > end_ms)
     assert all(item.entry or not item.is_open for item in sums) and not attempt.merge.inputs.sums
-    pool.is_entry_lost = lambda entry: False
-    for entry in held:
-        pool.propose_entry(entry)
+    release_entries(pool, held)
     body = finish_round(pool).body
     assert {
         audit.is_passed for audit in body.audits if audit.target.shard.worker in WORKERS[:10]
@@ -214,7 +197,7 @@ def test_open_audits_delay_no_bundle_sum(content):
 
 
 def test_window_that_reopens_after_its_last_wave_discloses_nothing_and_scores_new_reveals():
-    pool, withheld = create_pool(20), []
+    pool, withheld = create_vetted_pool(20), []
 
     def withhold_reveal(entry):
         if isinstance(entry, RevealEntry) and entry.message.key in WORKERS[:10]:

@@ -1,4 +1,4 @@
-"""A round whose accepted updates fit the audit budget merges only those that pass a replay."""
+"""A round whose commitments fit the audit budget merges only those that pass a replay."""
 
 import pytest
 
@@ -58,20 +58,32 @@ def test_colluding_auditors_cannot_get_a_lone_false_update_merged(strategy, seed
 
 
 @pytest.mark.parametrize("offline_count", [0, 1])
-def test_unrevealed_commitments_prevent_no_replay(offline_count):
+def test_idle_reservations_prevent_no_replay(offline_count):
     pool = create_small_pool(training=LONG_SHARDS)
     pool.coalition = Coalition("mixed", frozenset(), frozenset(WORKERS[-1:]))  # it reveals last
     pool.offline = set(pool.validator_keys[:offline_count])
-    pool.start_round(EXTRA_KEYS + WORKERS, {WORKERS[-1]: "copy"}, EXTRA_KEYS)
+    pool.reserve_slots(EXTRA_KEYS + WORKERS)
+    pool.submit_updates(WORKERS, {WORKERS[-1]: "copy"})
     record = finish_round(pool, timeout_ms=2_000_000)
-    assert set() < list_weighted_keys(record) <= list_replayed_keys(record) - {WORKERS[-1]}
+    assert set() < list_weighted_keys(record) <= list_replayed_keys(record) == set(WORKERS[:-1])
 
 
-def test_rejected_reveals_prevent_no_replay():
+@pytest.mark.parametrize("is_vetted", [False, True])
+@pytest.mark.parametrize("training", [TrainingConfig(), LONG_SHARDS])
+def test_unrevealed_commitments_get_no_false_update_merged(training, is_vetted):
+    pool = create_small_pool(training=training)
+    pool.vet_workers(WORKERS if is_vetted else WORKERS[:-1])
+    pool.start_round(EXTRA_KEYS + WORKERS, {WORKERS[-1]: "poison"}, EXTRA_KEYS)
+    keys = list_weighted_keys(finish_round(pool))
+    assert WORKERS[-1] not in keys and (len(keys) > 6 or training is LONG_SHARDS)
+
+
+def test_rejected_reveals_prevent_no_replay_of_a_vetted_key():
     works = dict.fromkeys(EXTRA_KEYS, Work("copy", gain_ratio=-1))
     works |= dict.fromkeys(WORKERS, HONEST_WORK) | {WORKERS[-1]: FALSE_WORK}
-    record = PayStudy(create_small_pool()).run_round(works)
-    assert list_weighted_keys(record) == list_replayed_keys(record) == set(WORKERS[:-1])
+    study = PayStudy(create_small_pool())
+    study.pool.vet_workers(WORKERS)
+    assert list_weighted_keys(study.run_round(works)) == set(WORKERS[:-1])
 
 
 def test_false_newcomers_beside_twelve_workers_are_not_merged():
@@ -96,11 +108,11 @@ def test_in_round_audits_leave_earlier_awards_their_budget():
     assert not study.pool.machine.get_status().pending_amount
 
 
-@pytest.mark.parametrize(("worker_count", "max_count"), [(24, 24), (100, 12)])
-def test_round_replays_at_most_two_budgets_of_its_updates(worker_count, max_count):
+@pytest.mark.parametrize(("worker_count", "max_count"), [(24, 12), (100, 12)])
+def test_round_replays_at_most_one_budget_of_its_updates(worker_count, max_count):
     pool = create_small_pool()
     pool.start_round(world.build_keys("worker", worker_count))
-    run_until(pool, lambda: pool.machine.committees.is_scored)
+    run_until(pool, lambda: pool.machine.get_status().reveal_count == worker_count)
     assert len({task.shard for _, task in list_events(pool, tasks.AuditTask)}) <= max_count
 
 

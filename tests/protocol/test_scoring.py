@@ -7,11 +7,11 @@ from hypothesis import strategies as st
 from msgspec.structs import replace
 
 from hearthline.compat.v4 import rules as frozen_rules
-from hearthline.operations.pay_defaults import fit_evaluation_budget
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
+from hearthline.protocol.committees.costs import PRODUCT_TOKEN_COUNT
 from hearthline.protocol.committees.records import AuditResult, AuditTarget, Evidence
 from hearthline.protocol.crypto import Signed, hash_tagged
-from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.genesis import BlobRef, DataSegment, ModelSpec
 from hearthline.protocol.messages import Commit
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import (
@@ -21,7 +21,15 @@ from hearthline.protocol.records import (
     RoundOpening,
     UpdateResult,
 )
-from hearthline.protocol.scoring.credit import compute_credit, explain_zero
+from hearthline.protocol.scoring import explanations
+from hearthline.protocol.scoring.credit import compute_credit
+from hearthline.protocol.scoring.decisions import (
+    DeferralReason,
+    FallbackReason,
+    NoWeightReason,
+    ReplayVerdict,
+    Standing,
+)
 from hearthline.protocol.scoring.declarations import (
     select_row_indexes,
     summarize_row_gains,
@@ -34,10 +42,15 @@ from hearthline.protocol.scoring.measurements import (
     ZeroReason,
 )
 from hearthline.protocol.scoring.reference import compute_next_reference
-from hearthline.protocol.scoring.rewards import compute_rewards
+from hearthline.protocol.scoring.rewards import (
+    PayInput,
+    compute_validator_rewards,
+    compute_worker_rewards,
+)
 from hearthline.protocol.scoring.rules import (
-    compute_capacity,
+    compute_newcomer_capacity,
     compute_rules,
+    compute_screening_capacity,
     list_scoring_warnings,
     plan_evidence,
 )
@@ -69,7 +82,8 @@ def build_opening(parameters=PARAMETERS, reference=REFERENCE, validator_count=7)
         public_seed="",
         seed_digest="",
         deadlines=Deadlines(0, 0, 0, 0),
-        capacity=compute_capacity(SPEC, parameters, validator_count),
+        capacity=parameters.max_workers,
+        newcomer_capacity=compute_newcomer_capacity(SPEC, parameters, validator_count),
         ticket_bits=0,
         reward_budget=parameters.round_reward,
         validators=("",) * validator_count,
@@ -86,15 +100,40 @@ RULES = compute_rules(SPEC, OPENING, 50)
 
 
 def score_update(measurement, sequence_count=64, rules=RULES, **flags):
-    defaults = {"has_false_row": False, "has_failed_audit": False, "is_audited": False}
+    defaults = {
+        "has_false_row": False,
+        "standing": Standing.ELIGIBLE,
+        "verdict": None,
+        "is_certified": True,
+    }
     return compute_credit(rules, measurement, sequence_count, **defaults | flags)
+
+
+def compute_rewards(opening, rules, credits):
+    return compute_worker_rewards(opening, rules, [PayInput(item, 64) for item in credits]).pending
 
 
 def advance_reference(measurements, audits=(), opening=OPENING, sequence_count=64, audited_round=1):
     """Return the next reference. `measurements` and `audits` map from worker keys."""
+    verdicts = {
+        key: ReplayVerdict.PASSED if is_passed else ReplayVerdict.FAILED
+        for key, is_passed in dict(audits if audited_round == 1 else ()).items()
+    }
     updates = [
         UpdateResult(
-            Signed(Commit(1, "", sequence_count), key, ""), None, 0, row, False, (), None, 0, 0, 0
+            *(
+                Signed(Commit(1, "", sequence_count), key, ""),
+                None,
+                0,
+                row,
+                False,
+                (),
+                None,
+                0,
+                0,
+                0,
+            ),
+            replay=verdicts.get(key),
         )
         for key, row in measurements.items()
     ]
@@ -125,7 +164,7 @@ def test_evidence_keeps_its_floor_and_its_budget_up_to_the_capacity(
     length, batch_size, validator_count
 ):
     spec = replace(SPEC, sequence_length=length, batch_sequence_count=batch_size)
-    capacity = compute_capacity(spec, PARAMETERS, validator_count)
+    capacity = compute_screening_capacity(spec, PARAMETERS, validator_count)
     for commit_count in np.geomspace(1, capacity, 40).round().astype(int).tolist():
         plan = plan_evidence(spec, PARAMETERS, validator_count, commit_count)
         assert plan.slice_sequence_count * plan.slice_length >= min(24, length)
@@ -134,27 +173,16 @@ def test_evidence_keeps_its_floor_and_its_budget_up_to_the_capacity(
         assert plan.tokens_per_validator <= budget
 
 
-@pytest.mark.parametrize(
-    ("length", "batch_size"),
-    [
-        (64, 64),
-        (128, 64),
-        pytest.param(
-            128, 16, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="K28")
-        ),
-    ],
-)
-@pytest.mark.parametrize("validator_count", [4, 12, 400])
-def test_evidence_for_50_workers_per_validator_needs_at_most_49_evaluations(
-    length, batch_size, validator_count
-):
+@pytest.mark.parametrize(("length", "batch_size"), [(64, 64), (128, 64), (128, 16)])
+@pytest.mark.parametrize("validator_count", [12, 40, 400])
+def test_250_workers_per_validator_need_at_most_49_evaluations(length, batch_size, validator_count):
     spec = replace(SPEC, sequence_length=length, batch_sequence_count=batch_size)
-    has_room = compute_capacity(spec, PARAMETERS, validator_count) >= 50 * validator_count
-    assert has_room == (batch_size == 64)
-    parameters = fit_evaluation_budget(spec, PARAMETERS, validator_count)
-    plan = plan_evidence(spec, parameters, validator_count, 50 * validator_count)
-    assert compute_capacity(spec, parameters, validator_count) >= 50 * validator_count
-    assert plan.tokens_per_validator <= 49 * spec.batch_token_count
+    worker_count = 250 * validator_count
+    screened_count = compute_screening_capacity(spec, PARAMETERS, validator_count)
+    plan = plan_evidence(spec, PARAMETERS, validator_count, screened_count)
+    product_tokens = PRODUCT_TOKEN_COUNT * PARAMETERS.committee_size * 250
+    assert worker_count <= PARAMETERS.max_workers
+    assert plan.tokens_per_validator + product_tokens <= 49 * spec.batch_token_count
 
 
 @pytest.mark.parametrize("length", [64, 128])
@@ -168,9 +196,13 @@ def test_default_evidence_equals_that_of_version_2(length, validator_count):
         assert new[:4] == pytest.approx(old[:4], rel=0.02)
 
 
-def test_capacity_refuses_3000_workers_for_12_validators_of_a_large_model():
+def test_fewer_than_800_updates_are_screened_by_12_validators_of_a_large_model():
     spec = replace(SPEC, sequence_length=128, batch_sequence_count=16)
-    assert compute_capacity(spec, PARAMETERS, 12) < 800 <= compute_capacity(SPEC, PARAMETERS, 12)
+    assert (
+        compute_screening_capacity(spec, PARAMETERS, 12)
+        < 800
+        <= compute_screening_capacity(SPEC, PARAMETERS, 12)
+    )
     old_capacities = [
         frozen_rules.compute_capacity(item, PARAMETERS, 12, 3) for item in (spec, SPEC)
     ]
@@ -185,33 +217,108 @@ def test_unrevealed_commits_do_not_change_honest_pay():
         for factor in range(1, 16)
     ]
     results = []
-    for commit_count in (len(honest), OPENING.capacity):
+    for commit_count in (len(honest), OPENING.newcomer_capacity):
         rules = compute_rules(SPEC, OPENING, commit_count)
         credits = [score_update(measurement, rules=rules).credit for measurement in honest]
-        results.append(
-            (rules.gradient_batch_count, compute_rewards(OPENING, rules, credits, [])[0])
-        )
+        results.append((rules.gradient_batch_count, compute_rewards(OPENING, rules, credits)))
     assert results[0] == results[1]
     assert min(results[0][1]) > 0
 
 
+LIMITS = [  # the changed fields, has_false_row, and the test that fails
+    ({}, False, None),
+    ({"excess": TYPICAL.excess // 5}, False, DeferralReason.NOT_FROM_SHARD),
+    ({}, True, DeferralReason.FALSE_ROW),
+    ({"divergence": RULES.divergence_ceiling}, False, DeferralReason.HARMFUL),
+    ({"gain": -RULES.gain_margin}, False, DeferralReason.NO_GAIN),
+    ({"gain": 1 - RULES.gain_margin}, False, None),
+]
+
+
+@pytest.mark.parametrize(("fields", "has_false_row", "reason"), LIMITS)
+def test_failed_test_defers_pay_unless_a_replay_reproduces_the_update(
+    fields, has_false_row, reason
+):
+    measurement = TYPICAL._replace(**fields)
+    result = score_update(measurement, has_false_row=has_false_row)
+    assert (result.deferral_reason, result.zero_reason) == (reason, None) and result.credit
+    assert bool(result.weight) == (reason is not DeferralReason.NO_GAIN)
+    for verdict in (ReplayVerdict.PASSED, ReplayVerdict.CONFIRMED):
+        replayed = score_update(measurement, has_false_row=has_false_row, verdict=verdict)
+        assert replayed == result._replace(deferral_reason=None)
+
+
+@pytest.mark.parametrize(("fields", "has_false_row", "reason"), LIMITS)
+def test_failed_test_takes_pay_and_weight_under_open_training(fields, has_false_row, reason):
+    options = {"has_false_row": has_false_row, "standing": Standing.UNVETTED}
+    rules = replace(RULES, is_training_open=True)
+    result = score_update(TYPICAL._replace(**fields), rules=rules, **options)
+    assert bool(result.zero_reason) == bool(reason) != bool(result.credit)
+    assert bool(result.credit) == bool(result.weight) and result.deferral_reason is None
+
+
 @pytest.mark.parametrize(
-    ("fields", "flags", "reason"),
+    ("fields", "verdict", "reason"),
     [
-        ({}, {}, None),
-        ({"norm": MALFORMED_NORM}, {}, ZeroReason.INVALID),
-        ({"norm": RULES.max_update_norm + 1}, {}, ZeroReason.INVALID),
-        ({"excess": TYPICAL.excess // 5}, {}, ZeroReason.NOT_FROM_SHARD),
-        ({"excess": 0, "divergence": RULES.divergence_ceiling}, {"is_audited": True}, None),
-        ({}, {"has_false_row": True}, ZeroReason.NOT_FROM_SHARD),
-        ({}, {"has_failed_audit": True}, ZeroReason.NOT_FROM_SHARD),
-        ({"divergence": RULES.divergence_ceiling}, {}, ZeroReason.HARMFUL),
-        ({"gain": -RULES.gain_margin}, {"is_audited": True}, ZeroReason.NO_GAIN),
-        ({"gain": 1 - RULES.gain_margin}, {}, None),
+        ({"norm": MALFORMED_NORM}, None, ZeroReason.INVALID),
+        ({"norm": RULES.max_update_norm + 1}, ReplayVerdict.PASSED, ZeroReason.INVALID),
+        ({}, ReplayVerdict.FAILED, ZeroReason.NOT_FROM_SHARD),
     ],
 )
-def test_each_limit_gives_its_reason(fields, flags, reason):
-    assert score_update(TYPICAL._replace(**fields), **flags).zero_reason == reason
+def test_only_exact_facts_take_pay_for_good(fields, verdict, reason):
+    assert score_update(TYPICAL._replace(**fields), verdict=verdict)[:3] == (reason, 0, 0)
+
+
+@pytest.mark.parametrize("is_certified", [False, True])
+@pytest.mark.parametrize("verdict", [None, *ReplayVerdict])
+@pytest.mark.parametrize("standing", Standing)
+def test_weight_needs_a_replay_a_reference_key_or_a_certified_round(
+    standing, verdict, is_certified
+):
+    result = score_update(TYPICAL, standing=standing, verdict=verdict, is_certified=is_certified)
+    assert bool(result.weight) == (
+        verdict in ("passed", "confirmed")
+        or (standing == "reference" and verdict != "failed")
+        or (standing == "eligible" and verdict is None and is_certified)
+    )
+
+
+def test_weight_stops_at_five_quarters_of_the_references_gain_but_credit_does_not():
+    typical, capped, large = (
+        score_update(TYPICAL._replace(gain=TYPICAL.gain * factor // 4)) for factor in (4, 5, 8)
+    )
+    assert typical.weight == pytest.approx(0.8 * MAX_WEIGHT, abs=1)
+    assert capped.weight == large.weight == MAX_WEIGHT and large.credit == 2 * typical.credit
+
+
+@pytest.mark.parametrize("sequence_count", [8, 64])
+@pytest.mark.parametrize(
+    "changes",
+    [
+        {"reference": replace(REFERENCE, excess=0)},
+        {"data": (DataSegment(BlobRef("", 0), 1000, "", "", 10),) * 2},
+    ],
+    ids=["shard-test-off", "added-data"],
+)
+def test_untested_newcomer_gets_no_pending_pay_and_no_weight(changes, sequence_count):
+    """Noise and copies look like this too, while the model learns a new script."""
+    rules = compute_rules(SPEC, replace(OPENING, **changes), 50)
+    update = TYPICAL._replace(gain=TYPICAL.gain + TYPICAL.excess, excess=0)
+    result = score_update(update, sequence_count, rules, standing=Standing.UNVETTED)
+    assert (result.deferral_reason, result.weight) == (DeferralReason.UNTESTED, 0)
+    vetted = score_update(update, sequence_count, rules)
+    assert vetted.deferral_reason is None and vetted.credit == result.credit > 0
+
+
+def test_honest_outlier_keeps_its_credit_long_after_an_addition_in_another_script():
+    """The values are those of an honest worker in round 62 of a pool with 28% Cyrillic text."""
+    outlier = Measurement(TYPICAL.norm, *(value * 10**6 for value in (46, 880, 536, 301)))
+    reference = replace(REFERENCE, gain=27 * 10**6, divergence=136 * 10**6)
+    result = score_update(
+        outlier, rules=compute_rules(SPEC, build_opening(reference=reference), 50)
+    )
+    assert (result.credit, result.deferral_reason) == (outlier.gain, DeferralReason.HARMFUL)
+    assert result.weight == MAX_WEIGHT
 
 
 @given(
@@ -221,9 +328,10 @@ def test_each_limit_gives_its_reason(fields, flags, reason):
 def test_any_report_gives_a_valid_verdict_and_a_usable_reference(measurement, sequence_count):
     reference = advance_reference({"reference": measurement}, sequence_count=sequence_count)
     for rules in (RULES, compute_rules(SPEC, build_opening(reference=reference), 1)):
-        reason, credit, weight = score_update(measurement, sequence_count, rules)
-        assert (reason is None) == (credit > 0) == (weight > 0)
-        assert weight <= MAX_WEIGHT
+        result = score_update(measurement, sequence_count, rules)
+        assert (result.zero_reason is None) == (result.credit > 0)
+        assert (result.weight > 0) == (result.credit > 0 and result.no_weight_reason is None)
+        assert result.weight <= MAX_WEIGHT
 
 
 @pytest.mark.parametrize("key_count", [2, 4, 8])
@@ -239,9 +347,9 @@ def test_splitting_a_shard_among_keys_earns_no_more(key_count):
 def test_shard_test_is_visibly_off_unless_references_separate(fields):
     opening = build_opening(reference=replace(REFERENCE, **fields))
     rules = compute_rules(SPEC, opening, 50)
-    assert score_update(TYPICAL._replace(excess=-1), rules=rules).zero_reason is None
+    assert score_update(TYPICAL._replace(excess=-1), rules=rules).deferral_reason is None
     noise = TYPICAL._replace(gain=TYPICAL.gain // 30, excess=0)
-    assert score_update(noise, rules=rules).zero_reason == ZeroReason.NO_GAIN
+    assert score_update(noise, rules=rules).deferral_reason is DeferralReason.NO_GAIN
     assert "shard test is off" in list_scoring_warnings(SPEC, opening)[-1]
     assert list_scoring_warnings(SPEC, OPENING) == []
 
@@ -254,10 +362,11 @@ def test_shard_test_is_on_for_short_shards_whose_gains_vary_widely():
     )
 
 
-def test_credit_grows_with_the_gain_and_equals_it_beyond_the_margin():
+def test_credit_grows_from_its_floor_with_the_gain_and_equals_it_beyond_the_margin():
     gains = [RULES.gain_margin * factor // 4 for factor in range(-4, 9)]
     credits = [score_update(TYPICAL._replace(gain=gain)).credit for gain in gains]
-    assert all(np.diff(credits) > 0)
+    floor = RULES.reference_credit // 16
+    assert credits[0] == floor and all(np.diff([item for item in credits if item > floor]) > 0)
     assert credits[8:] == gains[8:]
 
 
@@ -268,10 +377,10 @@ def test_limits_admit_honest_updates_of_a_changed_procedure(factor):
         PARAMETERS.training, learning_rate=factor * PARAMETERS.training.learning_rate
     )
     changed = TYPICAL._replace(excess=TYPICAL.excess // 3, divergence=10 * TYPICAL.divergence)
-    assert score_update(changed).zero_reason is not None
+    assert score_update(changed).deferral_reason is not None
     for _ in range(3):
         opening = build_opening(replace(PARAMETERS, training=training), reference)
-        assert score_update(changed, rules=compute_rules(SPEC, opening, 50)).zero_reason is None
+        assert score_update(changed, rules=compute_rules(SPEC, opening, 50)).deferral_reason is None
         reference = advance_reference({"reference": changed}, opening=opening)
 
 
@@ -310,17 +419,17 @@ def test_stale_reference_is_reported():
 def test_payout_follows_the_accepted_work_up_to_the_budget():
     opening = build_opening(replace(PARAMETERS, round_reward=10_000, full_reward_worker_count=100))
     rules = compute_rules(SPEC, opening, 1)
-    assert compute_rewards(opening, rules, [TYPICAL.gain, 0], [])[0] == [90, 0]
-    assert compute_rewards(opening, rules, [TYPICAL.gain] * 300, [])[0] == [30] * 300
+    assert compute_rewards(opening, rules, [TYPICAL.gain, 0]) == [90, 0]
+    assert compute_rewards(opening, rules, [TYPICAL.gain] * 300) == [30] * 300
     short_opening = replace(opening, reward_budget=1000)
-    assert compute_rewards(short_opening, rules, [TYPICAL.gain], [])[0] == [90]
-    assert compute_rewards(short_opening, rules, [TYPICAL.gain] * 20, [])[0] == [45] * 20
+    assert compute_rewards(short_opening, rules, [TYPICAL.gain]) == [90]
+    assert compute_rewards(short_opening, rules, [TYPICAL.gain] * 20) == [45] * 20
 
 
 def test_validators_are_paid_per_unit_of_work_when_nothing_is_accepted():
     units = RULES.full_reward_pay_units
-    assert compute_rewards(OPENING, RULES, [0], [units // 4, 0])[1] == [25_000_000, 0]
-    assert compute_rewards(OPENING, RULES, [], [units, units])[1] == [50_000_000] * 2
+    assert compute_validator_rewards(OPENING, RULES, [units // 4, 0]) == [25_000_000, 0]
+    assert compute_validator_rewards(OPENING, RULES, [units, units]) == [50_000_000] * 2
 
 
 def test_one_lucky_row_does_not_raise_the_declared_mean():
@@ -355,8 +464,17 @@ def test_skipping_declarations_loses_more_than_it_saves(workers_per_validator, s
     assert pass_probability**PARAMETERS.committee_size / compute_share < 1.01
 
 
-def test_every_reason_has_its_own_explanation():
-    assert len({explain_zero(reason) for reason in ZeroReason}) == len(ZeroReason)
+@pytest.mark.parametrize(
+    ("reasons", "explain_reason"),
+    [
+        (ZeroReason, explanations.explain_zero),
+        (DeferralReason, explanations.explain_deferral),
+        (NoWeightReason, explanations.explain_no_weight),
+        (FallbackReason, explanations.explain_fallback),
+    ],
+)
+def test_every_reason_has_its_own_explanation(reasons, explain_reason):
+    assert len(set(map(explain_reason, reasons))) == len(reasons)
 
 
 @pytest.mark.parametrize("gain", [1, REFERENCE.gain // 50, REFERENCE.gain])

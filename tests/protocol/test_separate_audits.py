@@ -13,7 +13,7 @@ from hearthline.protocol.ledger.refunds import Award
 from hearthline.protocol.ledger.transfers import TransferReason
 from hearthline.protocol.ledger.vesting import VestingLedger
 from tests.protocol.test_pay import create_study, get_rewards, list_problems
-from tests.protocol.test_vesting import KEY, SEED, add_awards, build_target
+from tests.protocol.test_vesting import KEY, SEED, add_awards, build_target, list_queue
 
 KEYS = world.build_keys("worker", 24)
 
@@ -75,7 +75,7 @@ def test_two_accounts_never_audit_one_update_at_once():
     add_awards(ledger, {1: 30})  # as a refund with that sample does
     assert ledger.sum_amounts_by_key() == {KEY: 130}
     for number, expected_amount in [(2, 100), (3, 30)]:
-        (account_id,) = ledger.list_audit_queue(number)
+        (account_id,) = list_queue(ledger, number)
         ledger.start_audits([account_id])
         (transfer,) = ledger.settle_round(number, SEED, [], [AuditResult(target, True)], [])
         assert transfer.vested == expected_amount

@@ -28,7 +28,9 @@ def test_limit_stops_training_and_audits_continue_until_all_pay_has_vested(limit
     headers, status = run_until_idle(pool), pool.machine.get_status()
     assert sum(header.commit_count > 0 for header in headers) == trained_count < len(headers)
     assert next(iter(limit)).removesuffix("_rounds") in status.stop_reason
-    assert sum(item.vested_amount - item.worker_reward for item in headers) == 0
+    assert (
+        sum(item.vested_amount - item.worker_reward - item.deferred_amount for item in headers) == 0
+    )
     parameters = replace(pool.machine.pool.parameters, **dict.fromkeys(limit, 0))
     apply_entry(pool.machine, SetParameters(parameters))
     assert pool.machine.get_opening().capacity and not pool.machine.get_status().stop_reason
@@ -45,7 +47,10 @@ def test_resume_continues_after_a_plateau():
 def test_total_budget_is_never_exceeded(total_budget):
     pool = create_pool(7, total_budget=total_budget, round_reward=1000, full_reward_worker_count=10)
     headers, status = run_until_idle(pool), pool.machine.get_status()
-    spent_amount = sum(header.worker_reward + header.validator_reward for header in headers)
+    spent_amount = sum(
+        header.worker_reward + header.validator_reward + header.released_amount
+        for header in headers
+    )
     assert max(0, total_budget - 1000) < spent_amount == status.spent_amount <= total_budget
     assert "total_budget" in status.stop_reason and not status.pending_amount
 

@@ -3,14 +3,13 @@
 import math
 
 from devtools.simulation import world
-from devtools.simulation.pool import SimulatedPool
 from devtools.simulation.timing import Timing
 from hearthline.protocol.committees.entries import AddAssignees
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.records import Phase
 from hearthline.scheduler import Scheduler
 from tests.support.committees import finish_round, predict_draws, run_until
-from tests.support.simulation import build_parameters, create_pool, open_machine
+from tests.support.simulation import VettedPool, build_parameters, create_vetted_pool, open_machine
 
 WORKERS = world.build_keys("worker", 400)
 
@@ -29,7 +28,7 @@ def add_reports(progress, count, clock_ms):
 
 def test_a_wave_closes_whenever_the_draining_nodes_have_fallen_to_a_fifth():
     timing = Timing(straggler_ms=1000)
-    pool = SimulatedPool(20, build_parameters(), timing=timing, storage_node_count=50)
+    pool = VettedPool(20, build_parameters(), timing=timing, storage_node_count=50)
     pool.start_round(WORKERS, unrevealed=WORKERS[:1])
     machine, deadline_ms = pool.machine, pool.machine.get_status().reveal_deadline_ms
     run_until(pool, lambda: machine.time_ms > deadline_ms)
@@ -63,7 +62,7 @@ def test_no_grace_period_starts_before_that_of_the_missed_wave():
 
 
 def test_only_leaves_of_the_last_wave_get_backups_before_they_lack_a_quorum():
-    pool = create_pool(20, reveal_window_ms=60_000)
+    pool = create_vetted_pool(20, reveal_window_ms=60_000)
     pool.offline = {
         pool.validator_keys[item] for item in predict_draws(pool, 400).committees[0][:2]
     }
@@ -75,7 +74,7 @@ def test_only_leaves_of_the_last_wave_get_backups_before_they_lack_a_quorum():
 
 
 def test_last_sums_of_a_large_pool_have_several_assignees():
-    pool = create_pool(100, jury_size=5)
+    pool = create_vetted_pool(100, jury_size=5)
     pool.start_round(WORKERS[:2])
     merge = pool.machine.committees.merge
     finish_round(pool)
@@ -83,7 +82,7 @@ def test_last_sums_of_a_large_pool_have_several_assignees():
 
 
 def test_sums_of_the_last_seconds_get_further_assignees_before_any_is_late():
-    pool = create_pool(20, reveal_window_ms=60_000)
+    pool = create_vetted_pool(20, reveal_window_ms=60_000)
     pool.start_round(WORKERS)
     merge = pool.machine.committees.merge
     finish_round(pool)
@@ -91,7 +90,7 @@ def test_sums_of_the_last_seconds_get_further_assignees_before_any_is_late():
 
 
 def test_few_leaf_sums_get_a_second_assignee_before_the_first_is_late():
-    pool = create_pool(40, jury_size=5)
+    pool = create_vetted_pool(40, jury_size=5)
     pool.start_round(WORKERS[:2])
     merge = pool.machine.committees.merge
     run_until(pool, lambda: merge.levels[0])

@@ -3,6 +3,7 @@
 import pytest
 from msgspec.structs import replace
 
+from devtools.pay_study import PayStudy
 from devtools.simulation import world
 from devtools.simulation.checks import count_wrong_scores
 from devtools.simulation.pool import start_hostile_round
@@ -11,9 +12,7 @@ from hearthline.bench.coalition.strategies import HONEST, STRATEGIES, Action
 from hearthline.bench.coalition.view import Coalition
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.evidence import find_evidence_problems
-from hearthline.protocol.committees.pay import iterate_paid_answers
-from hearthline.protocol.committees.records import Evidence
-from hearthline.protocol.scoring.measurements import Measurement, ScoringConfig
+from hearthline.protocol.scoring.measurements import Measurement
 from tests.support.committees import predict_draws, run_hostile_round, run_round, split_results
 from tests.support.simulation import create_pool
 
@@ -42,10 +41,6 @@ def destabilize_rows(monkeypatch, get_kernel, column, is_unstable=lambda update:
     monkeypatch.setattr(ScriptedValidator, "_compute_rows", compute_unstable_rows)
 
 
-def falsify_divergences(assignment):
-    return Action(30.0) if assignment.kind in ("leaf", "repeat") else HONEST
-
-
 def finish_verified_round(pool):
     record = pool.run_until_final(600_000)
     assert record is not None, pool.machine.get_status().waiting_for
@@ -66,12 +61,11 @@ def test_unstable_divergence_penalizes_nobody(monkeypatch, kernels, validator_co
     pool.start_round(world.build_keys("worker", 30))
     record = finish_verified_round(pool)
     assert not any(result.suspension_reason or result.slashed for result in record.body.validators)
-    reviewed = [index for item in record.body.evidence.reviews for index in item.update_indexes]
-    assert record.header.jury_count == 0 and len(reviewed) == len(set(reviewed))
+    assert record.header.jury_count == 0 and all(update.credit for update in record.body.updates)
 
 
 @pytest.mark.parametrize("kernels", KERNELS)
-def test_unstable_updates_do_not_let_six_colluders_lock_their_leaves(monkeypatch, kernels):
+def test_six_colluders_in_a_leaf_change_no_exact_value_and_no_credit(monkeypatch, kernels):
     pool, worker_count = create_pool(40, seats_per_validator=1), 100
     draws = predict_draws(pool, worker_count)
     *colluders, honest_member = draws.committees[0]
@@ -81,12 +75,12 @@ def test_unstable_updates_do_not_let_six_colluders_lock_their_leaves(monkeypatch
         DIVERGENCE_COLUMN,
         lambda update: update.update_index % 2,
     )
-    monkeypatch.setitem(STRATEGIES, "lie_always", falsify_divergences)
     keys = frozenset(pool.validator_keys[index] for index in colluders)
-    pool.coalition = Coalition("lie_always", keys, frozenset())
+    pool.coalition = Coalition("falsify_divergences", keys, frozenset())
     pool.start_round(world.build_keys("worker", worker_count))
     record = finish_verified_round(pool)
-    assert count_wrong_scores(select_updates(record, range(0, worker_count, 2))) == 0
+    assert count_wrong_scores(select_updates(record, range(0, worker_count, 2)), keys) == 0
+    assert all(update.credit for update in record.body.updates)
     assert not any(result.suspension_reason for result in split_results(pool, record)[1])
 
 
@@ -129,53 +123,19 @@ def test_unstable_model_costs_no_stake_and_stops_no_round(monkeypatch, kernels):
     monkeypatch.setattr(ScriptedValidator, "_compute_replay", compute_unstable_replay)
     pool.start_round(world.build_keys("worker", 10))
     record = finish_verified_round(pool)
-    assert record.header.accepted_count and not record.header.failed_audit_count
+    assert record.header.paid_count and not record.header.failed_audit_count
     assert not any(result.slashed for result in record.body.validators)
 
 
-def test_false_divergences_earn_nothing_and_change_no_score(monkeypatch):
-    monkeypatch.setitem(STRATEGIES, "lie_always", falsify_divergences)
-    pool = create_pool(20)
-    body = run_hostile_round(pool, "lie_always").body
-    reports = [report for leaf in body.evidence.leaves for report in leaf.answers.reports]
-    answers = iterate_paid_answers(world.SPEC, body.opening, body.challenge.rules, body.evidence)
-    assert {
-        (answer.key in pool.coalition.validator_keys, pay_units > 0)
-        for answer, pay_units in answers
-        if answer in reports
-    } == {(True, False), (False, True)}
-    assert len(pool.machine.pool.get_active_validators()) == 20
-
-
-@pytest.mark.parametrize("report_count", [0, 3])
-def test_record_needs_the_signed_review_of_each_conflict(report_count):
-    pool = create_pool(20)
-    record = run_hostile_round(pool, "avoid_slashing")
-    evidence = record.body.evidence
-    reviews = tuple(
-        replace(item, answers=replace(item.answers, reports=item.answers.reports[:report_count]))
-        for item in evidence.reviews
-    )
-    body = replace(record.body, evidence=replace(evidence, reviews=reviews if report_count else ()))
-    problems = find_evidence_problems(
-        pool.machine.pool_id, pool.machine.spec, replace(record, body=body)
-    )
-    assert any("conflict" in problem for problem in problems)
-
-
-def test_colluders_lose_pay_by_causing_reviews(monkeypatch):
+@pytest.mark.parametrize("strategy", ["falsify_divergences", "avoid_slashing", "accuse_workers"])
+def test_false_floating_point_values_change_no_weight_and_no_final_pay(monkeypatch, strategy):
     monkeypatch.setitem(STRATEGIES, "honest", lambda assignment: HONEST)
 
-    def count_pay_units(strategy):
-        pool = create_pool(60, seats_per_validator=2, scoring=ScoringConfig(evaluation_budget=12))
-        record = run_hostile_round(pool, strategy, 1000, paused_share=0, has_workers=False)
-        body = record.body
-        evidence = Evidence(
-            leaves=body.evidence.leaves,
-            reviews=body.evidence.reviews,
-            whole_row_indexes=body.evidence.whole_row_indexes,
-        )
-        answers = iterate_paid_answers(world.SPEC, body.opening, body.challenge.rules, evidence)
-        return sum(units for item, units in answers if item.key in pool.coalition.validator_keys)
+    def run_rounds(name):
+        study = PayStudy(create_pool(27, full_reward_worker_count=1000))
+        record = run_hostile_round(study.pool, name, 200, has_workers=False, paused_share=0)
+        study.run_remaining_audits()
+        study.vested_amounts.update({item.key: item.vested for item in record.body.transfers})
+        return [update.weight for update in record.body.updates], study.vested_amounts
 
-    assert count_pay_units("avoid_slashing") < count_pay_units("honest")
+    assert run_rounds(strategy) == run_rounds("honest")

@@ -3,11 +3,13 @@
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from devtools.simulation import world
 from devtools.vesting_study import CHEATING_STRATEGIES, Strategy, VestingStudy
 from hearthline.protocol.committees.records import AuditResult, AuditTarget
 from hearthline.protocol.crypto import hash_tagged
+from hearthline.protocol.ledger.audit_queue import list_audit_queue
 from hearthline.protocol.ledger.refunds import Award
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.machine import StateMachine
@@ -19,10 +21,15 @@ from tests.support.simulation import create_pool
 
 WORKERS = world.build_keys("worker", 60)
 KEY, SEED = WORKERS[0], "0" * 64
+OPENING = world.build_first_opening(7, Parameters())
 
 
 def build_target(round_number):
     return AuditTarget(round_number, Shard(KEY, SEED, 1), b"")
+
+
+def list_queue(ledger, round_number):
+    return list_audit_queue(ledger, replace(OPENING, round_number=round_number))
 
 
 def add_awards(ledger, amounts_by_round, seed=SEED):
@@ -121,7 +128,7 @@ def test_false_update_in_a_diluted_round_expects_no_refund():
         ledger.settle_round(number, SEED, awards, [], [])
     while ledger.pending_amount:
         number += 1
-        queue, seed = ledger.list_audit_queue(number), hash_tagged("test", number)
+        queue, seed = list_queue(ledger, number), hash_tagged("test", number)
         requests = ledger.build_requests(queue, Parameters(), seed)
         audits = [AuditResult(item.target, item.target.round_number == 1) for item in requests]
         ledger.start_audits(queue)
@@ -154,22 +161,26 @@ def test_no_mixed_strategy_beats_honest_training():
 
 def test_all_honest_pay_and_no_other_vests_across_checkpoints():
     pool, copiers = create_pool(12), dict.fromkeys(WORKERS[::6], "copy")
-    awarded, vested, forfeited = Counter(), Counter(), Counter()
+    awarded, deferred, vested, forfeited = Counter(), Counter(), Counter(), Counter()
     for number in range(1, 40):
         pool.start_round(WORKERS if number <= 3 else [], copiers)
         body = pool.run_until_final().body
         awarded.update({update.commit.key: update.reward for update in body.updates})
+        deferred.update({update.commit.key: update.deferred_reward for update in body.updates})
         for transfer in body.transfers:
+            awarded[transfer.key] += transfer.released
+            deferred[transfer.key] -= transfer.released
             vested[transfer.key] += transfer.vested
             forfeited[transfer.key] += transfer.forfeited
         state = decode_state(pool.machine.get_checkpoint())
         assert state == pool.machine.pool
         pool.machine = StateMachine(pool.genesis_json, pool.secret, state)
         assert state.vesting.pending_amount == awarded.total() - vested.total() - forfeited.total()
-        if not state.vesting.pending_amount:
+        if not state.vesting.needs_audits:
             break
     assert forfeited.total() == sum(awarded[key] for key in copiers) > 0
     assert all(vested[key] == (0 if key in copiers else awarded[key]) for key in WORKERS)
+    assert set() < (+deferred).keys() <= copiers.keys()
 
 
 def test_open_training_vests_at_once_without_audits():
@@ -200,4 +211,4 @@ def test_key_without_held_pay_is_audited_at_a_lower_age(newcomer_age, is_newcome
     for number in range(50 - newcomer_age, 50):
         award = Award(AuditTarget(number, Shard(newcomer, SEED, 1), b""), 100)
         ledger.settle_round(number, SEED, [award], [], [])
-    assert (ledger.list_audit_queue(50)[0] == newcomer) == is_newcomer_first
+    assert (list_queue(ledger, 50)[0] == newcomer) == is_newcomer_first

@@ -3,8 +3,11 @@
 from devtools.simulation import world
 from devtools.simulation.checks import find_violations
 from devtools.simulation.pool import start_hostile_round
+from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.committees.draws import Draws
+from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.evidence import find_evidence_problems
+from hearthline.protocol.committees.samples import Sample
 from hearthline.protocol.crypto import derive_seed
 
 
@@ -31,6 +34,36 @@ def run_until(pool, condition, timeout_ms=600_000):
     end_ms = pool.machine.time_ms + timeout_ms
     while not condition():
         assert pool.run_batch() is None and pool.machine.time_ms < end_ms
+
+
+def hold_entries(pool, is_held):
+    """Keep the entries that `is_held` selects out of the log, and collect them."""
+    held = []
+
+    def hold_entry(entry):
+        held.extend([entry] * bool(is_selected := is_held(entry)))
+        return is_selected
+
+    pool.is_entry_lost = hold_entry
+    return held
+
+
+def get_answered_task(pool, entry):
+    if isinstance(entry, ReportEntry) and (committees := pool.machine.committees):
+        return committees.registry.open_tasks.get(entry.message.body.task_id)
+    return None
+
+
+def hold_replays(pool):
+    return hold_entries(
+        pool, lambda entry: isinstance(get_answered_task(pool, entry), Audit | Sample)
+    )
+
+
+def release_entries(pool, held):
+    pool.is_entry_lost = lambda entry: False
+    for entry in held:
+        pool.propose_entry(entry)
 
 
 def predict_draws(pool, commit_count):

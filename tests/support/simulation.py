@@ -30,6 +30,18 @@ def create_pool(validator_count, seed=0, **overrides):
     return SimulatedPool(validator_count, fit_parameters(validator_count, **overrides), seed)
 
 
+class VettedPool(SimulatedPool):
+    """A pool whose operator vets every worker, so that a round merges unreplayed updates."""
+
+    def reserve_slots(self, workers, late_workers=()):
+        self.vet_workers([*workers, *late_workers])
+        return super().reserve_slots(workers, late_workers)
+
+
+def create_vetted_pool(validator_count, seed=0, **overrides):
+    return VettedPool(validator_count, fit_parameters(validator_count, **overrides), seed)
+
+
 def open_machine(validator_count=4, batch_count=1000, **overrides):
     """Return a state machine whose first round opened at time 0, with slots for the references."""
     genesis = world.build_genesis(
