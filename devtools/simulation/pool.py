@@ -220,7 +220,11 @@ class SimulatedPool:
             self._contents,
         )
         self._storage = SimulatedStorage(self._context)
-        self.validators = {key: TimedValidator(self._context, key) for key in opening.validators}
+        overdue_keys = {key for key, item in self.validators.items() if item.is_overdue}
+        self.validators = {
+            key: TimedValidator(self._context, key, is_overdue=key in overdue_keys)
+            for key in opening.validators
+        }
 
     def _list_heartbeats(self, now_ms: int) -> list[entries.HeartbeatEntry]:
         previous_ms, interval_ms = self.machine.time_ms, self._timing.heartbeat_interval_ms

@@ -69,7 +69,8 @@ class RoundContext:
 class TimedValidator:
     """Delays the answers of a `ScriptedValidator` by their work."""
 
-    def __init__(self, context: RoundContext, key: PublicKey) -> None:
+    def __init__(self, context: RoundContext, key: PublicKey, *, is_overdue: bool = False) -> None:
+        """If the last round left it `is_overdue`, one earlier audit precedes announced replays."""
         opening, spec = context.opening, context.spec
         speed = context.rng.uniform(*context.timing.speed_range)
         token_ms = speed * opening.parameters.evaluation_time_ms / spec.batch_token_count
@@ -83,6 +84,8 @@ class TimedValidator:
         self._key = key
         self._script = ScriptedValidator(context.pool_id, opening, key, spec, context.view)
         self._script.contents = context.contents
+        self._is_overdue = is_overdue
+        self._has_finished_audit = False  # of an earlier round
         self._announced_priorities: dict[Seed, int] = {}
         self._announced_seeds: set[Seed] = set()  # of the replays that have no task yet
         self._is_colluding = key in context.view.coalition.validator_keys
@@ -95,6 +98,13 @@ class TimedValidator:
         self._inputs: dict[tuple[int, Digest], bool] = {}  # of sums: whether each has arrived
         self._closed_ids: set[int] = set()
         self._waiting: list[Callable[[], None]] = []  # for the gradient or for a measurement
+
+    @property
+    def is_overdue(self) -> bool:
+        """Whether it has an audit of an earlier round, and has finished none in this one."""
+        return not self._has_finished_audit and any(
+            map(self._is_earlier, self._open_tasks.values())
+        )
 
     def process_events(self, events: list[tasks.Event]) -> None:
         """Start or stop the work that `events` call for."""
@@ -128,6 +138,10 @@ class TimedValidator:
                     self._context.events.schedule_call(self._context.timing.relay_ms, start)
                 case _:
                     self._start_task(event)
+
+    def _is_earlier(self, task: tasks.Task) -> bool:
+        number = self._context.opening.round_number
+        return isinstance(task, tasks.AuditTask) and task.round_number < number
 
     def _start_announced_replay(self, shard: Shard) -> None:
         self._context.view.announced_counts[shard.worker] += self._is_colluding
@@ -247,6 +261,8 @@ class TimedValidator:
                 self._waiting.append(continue_task)
 
         if isinstance(task, tasks.AuditTask) and not action.is_guess:
+            if self._is_overdue and self._is_earlier(task) and not self._announced_priorities:
+                self._announced_priorities[task.shard.seed] = _ANNOUNCED
             self._announced_seeds.discard(task.shard.seed)
             self._continue_replay(task.shard, task.task_id, is_needed, continue_task)
         else:
@@ -290,6 +306,7 @@ class TimedValidator:
         context = self._context
         if self.is_paused or self._open_tasks.get(task.task_id) is not task:
             return
+        self._has_finished_audit |= self._is_earlier(task)
         names = [name for name in context.storage_names if name not in context.down_storage_nodes]
         self._script.storage_names = names
         entry = self._script.build_answer(task, context.challenge, action)

@@ -123,3 +123,19 @@ async def test_an_announced_replay_without_a_commitment_is_not_run(world, runner
     auditor.end_announcements(())
     await replay_earlier_shard(auditor, "f")
     assert threads.replay_token_count - start_count <= 3 * 64 * world.spec.sequence_length
+
+
+async def test_an_earlier_replay_that_a_whole_round_did_not_finish_goes_first(world, runner):
+    auditor, threads = runner
+    with threads.pause_replays():
+        earlier = asyncio.create_task(replay_earlier_shard(auditor))
+        for _ in range(100):
+            await asyncio.sleep(0)
+        auditor.start_round(replace(world.opening, round_number=ROUND_NUMBER + 1))
+        auditor.announce_replay(SHARD)
+        announced = asyncio.create_task(auditor.replay_shard(AuditTask(1, ROUND_NUMBER + 1, SHARD)))
+        for _ in range(100):
+            await asyncio.sleep(0)
+    done, _ = await asyncio.wait([earlier, announced], return_when=asyncio.FIRST_COMPLETED)
+    assert earlier in done
+    assert await announced == world.train_as_worker(SHARD)

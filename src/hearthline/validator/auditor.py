@@ -1,6 +1,7 @@
 """Replays shards: the open round's beside its workers, and earlier ones in the time that is left.
 
-A replay of an earlier shard that outlasts its round continues in the next.
+A replay of an earlier shard that outlasts its round continues in the next. If the open round's
+replays leave a whole round no time to finish one, it goes first, so that pay still vests.
 """
 
 import asyncio
@@ -67,6 +68,8 @@ class AuditRunner:
         self._announced: dict[Seed, tuple[Shard, asyncio.Task[TrainedUpdate]]] = {}  # by shard seed
         self._checkpoints: CheckpointStore | None = None  # of the announced replays
         self._lock = ReplayLock()
+        self._has_finished_audit = False  # of an earlier round, in this round
+        self._overdue_replays: list[asyncio.Task[Row]] = []  # that precede the announced ones
         self._budget = asyncio.Semaphore(0)
         self._round_number = 0
         self._trainers: dict[int, Trainer] = {}  # of the open round, and of the last earlier one
@@ -77,6 +80,9 @@ class AuditRunner:
         """Renew the budget, unless the round is only being restarted."""
         if opening.round_number != self._round_number:
             self._drop_announcements()
+            unfinished = [replay for replay in self._replays.values() if not replay.done()]
+            self._overdue_replays = [] if self._has_finished_audit else unfinished[:1]
+            self._has_finished_audit = False
             self._round_number = opening.round_number
             self._budget = asyncio.Semaphore(opening.parameters.replays_per_validator)
             for number in self._adapters.keys() - self._audited_rounds:
@@ -104,7 +110,9 @@ class AuditRunner:
             replay = self._replays[key] = await self._start_replay(*key)
             if len(self._replays) > MAX_KEPT_REPLAY_COUNT:
                 self._replays.popitem(last=False)
-        return await asyncio.shield(replay)
+        row = await asyncio.shield(replay)
+        self._has_finished_audit |= task.round_number < self._round_number
+        return row
 
     def cancel_replay(self, task: AuditTask) -> None:
         """Stop the replay of `task`, whose audit has ended."""
@@ -169,6 +177,8 @@ class AuditRunner:
 
     async def _run_announced(self, shard: Shard, rank: Rank) -> TrainedUpdate:
         inputs = await self.fetch_inputs(self._round_number, shard)
+        if self._overdue_replays:
+            await asyncio.wait(self._overdue_replays)
         await self._lock.acquire(rank)
         try:
             return await self.train_shard(inputs, rank)
