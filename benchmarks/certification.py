@@ -36,7 +36,7 @@ SAMPLE_STRATEGIES = ("contradict_samples", "refute_samples", "ignore_samples", "
 DELAY_SIZES = ((12, 8), (12, 500), (40, 20), (40, 2000), (400, 200), (400, 20_000))
 
 
-def create_pool(validator_count, seed, **overrides):
+def create_pool(options, validator_count, seed, **overrides):
     """Return a pool whose windows and evaluations are a tenth as long as the defaults."""
     defaults = {
         "commit_window_ms": 42_000,
@@ -44,6 +44,7 @@ def create_pool(validator_count, seed, **overrides):
         "evaluation_time_ms": 100,
         "min_ticket_bits": 0,
         "plateau_rounds": 0,
+        "replays_per_validator": options.replays,
     }
     return SimulatedPool(validator_count, Parameters(**defaults | overrides), seed)
 
@@ -74,16 +75,17 @@ def search_attacks(options, validator_count, key_share):
 def describe_result(result):
     share = result.fallback_counts.total() / result.round_count
     reasons = ", ".join(f"{count} {name}" for name, count in result.fallback_counts.items())
+    weight = result.false_weight / result.round_count
     return (
-        f"{result.round_count} rounds, false weight {result.false_weight / result.round_count:.3%}, "
-        f"fallback {share:.1%} ({reasons or 'none'}); {'; '.join(result.violations) or 'no violation'}"
+        f"{result.round_count} rounds, false weight {weight:.3%}, fallback {share:.1%} "
+        f"({reasons or 'none'}); {'; '.join(result.violations) or 'no violation'}"
     )
 
 
 def measure_weight(options, validator_count, key_share, padding):
     attack = Attack(key_share, options.cheating_share, padding)
     seed = options.seed + round(100 * key_share) + 100 * typing.get_args(Padding).index(padding)
-    pool = create_pool(validator_count, seed)
+    pool = create_pool(options, validator_count, seed)
     study = CertificationStudy(pool, options.workers, attack, "confirm_allies", seed)
     for _ in range(options.rounds):
         study.run_round()
@@ -92,7 +94,7 @@ def measure_weight(options, validator_count, key_share, padding):
 
 
 def measure_fallback(options, validator_count, strategy, has_new_keys):
-    pool = create_pool(validator_count, options.seed, stake_delay_rounds=0)
+    pool = create_pool(options, validator_count, options.seed, stake_delay_rounds=0)
     study = CertificationStudy(pool, options.workers, Attack(), strategy, options.seed)
     for _ in range(options.rounds):
         study.run_round()
@@ -129,9 +131,10 @@ def measure_work(options, worker_count, batch_size):
     evaluations, replays = zip(*map(pool.split_work, keys[80:]), strict=True)
     problems = find_violations(record, pool.coalition.validator_keys)
     return (
-        f"{record.header.reveal_count} of {worker_count} workers ({newcomer_count} new), batches of "
-        f"{batch_size}: at most {max(evaluations):.1f} evaluations and {max(replays):.1f} replays "
-        f"(mean {sum(replays) / len(replays):.1f}); {record.header.accepted_count} merged; "
+        f"{record.header.reveal_count} of {worker_count} workers ({newcomer_count} new), "
+        f"batches of {batch_size}: at most {max(evaluations):.1f} evaluations and "
+        f"{max(replays):.1f} replays (mean {sum(replays) / len(replays):.1f}); "
+        f"{record.header.accepted_count} merged; "
         f"{time.process_time() - start_s:.1f} s of CPU; {'; '.join(problems) or 'no violation'}"
     )
 
@@ -181,6 +184,7 @@ def main():
     parser.add_argument("--validators", type=int, nargs="+", default=[12, 40, 400])
     parser.add_argument("--workers", type=int, default=1000, help="of model, weight and fallback")
     parser.add_argument("--rounds", type=int, default=200, help="of weight and fallback")
+    parser.add_argument("--replays", type=int, default=2, help="as with default shards; of those")
     parser.add_argument("--key-shares", type=float, nargs="+", default=KEY_SHARES)
     parser.add_argument(
         "--paddings", nargs="+", default=["partial"], choices=typing.get_args(Padding)

@@ -26,7 +26,8 @@ from tests.support.simulation import create_pool
 @pytest.mark.parametrize("strategy", STRATEGIES)
 def test_strategy_changes_no_result(strategy):
     pool = create_pool(27, seed=1)
-    run_round(pool, 30)  # leaves updates to audit
+    pool.start_round(world.build_keys("earlier", 30))  # leaves updates to audit
+    finish_round(pool)
     record = run_hostile_round(pool, strategy, 200, are_vetted=True)
     updates = [item for item in record.body.updates if item.standing is Standing.ELIGIBLE]
     useful = [item for item in updates if item.measurement.gain > 0]

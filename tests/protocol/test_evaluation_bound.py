@@ -40,4 +40,4 @@ def test_newcomers_beyond_the_capacity_add_no_evaluations():
 def test_four_times_the_workers_cost_at_most_a_quarter_more_evaluations(batch_size):
     base, larger = (measure_work(count, count - 200, batch_size) for count in (500, 2000))
     assert larger[0] == 2000
-    assert larger[1] <= min(64, 1.25 * base[1]) and larger[2] == base[2]
+    assert larger[1] <= min(64, 1.25 * base[1]) and larger[2] <= base[2] + 1

@@ -10,6 +10,7 @@ from devtools.simulation import world
 from devtools.simulation.storage import build_storage_entries
 from devtools.simulation.validator import ScriptedValidators
 from hearthline.protocol import entries
+from hearthline.protocol.messages import Reservation
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import decode_state
 from hearthline.protocol.records import RoundRecord
@@ -58,7 +59,10 @@ def run_batches(machine, build_extra_entries):
             for worker, content in zip(
                 WORKERS, ["copy", "false-row"] + ["update"] * 4, strict=True
             ):
-                batch.append(world.build_reservation(machine.pool_id, opening, worker))
+                reservation = Reservation(opening.round_number, 0)  # which needs no ticket
+                batch.append(
+                    entries.ReservationEntry(world.sign_body(machine.pool_id, worker, reservation))
+                )
                 batch += world.build_submission(machine.pool_id, opening, worker, now_ms, content)
             batch += build_storage_entries(machine)
         batch += [*validators.answer_tasks(), *scheduler.plan_entries(machine)]

@@ -1,16 +1,11 @@
 """Pay through the state machine: refunds, partial shards, slots, and audits of earlier rounds."""
 
-import itertools
-
-import msgspec
 import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
-from devtools.simulation import world
-from hearthline.operations.record_checks import StoredRecord, find_stored_problems
-from hearthline.operations.transfer_checks import PendingAmounts
+from devtools.simulation import histories, world
 from hearthline.protocol import entries
 from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.input_digests import compute_audit_input_digest
@@ -31,13 +26,7 @@ def create_study(validator_count=7, **overrides):
 
 
 def list_problems(study):
-    """Return what `verify` finds in the study's records."""
-    stored = [StoredRecord(msgspec.json.encode(record)) for record in study.records]
-    pending, problems = PendingAmounts(), []
-    for previous, record in itertools.pairwise([None, *stored]):
-        problems += find_stored_problems(study.pool.genesis_json, record, previous)
-        problems += pending.add_round(record.view)
-    return problems
+    return histories.list_problems(study.pool.genesis_json, study.records)
 
 
 def get_rewards(record):

@@ -87,12 +87,14 @@ def start_accusing_round(pool, workers):
     return colluders
 
 
-def test_four_fast_colluders_cannot_confirm_false_rows_in_a_full_pool():
-    scoring, workers = ScoringConfig(evaluation_budget=16), world.build_keys("worker", 350)
+def test_four_fast_colluders_only_defer_pay_in_a_full_pool():
+    scoring, workers = ScoringConfig(evaluation_budget=16), world.build_keys("worker", 334)
     durations_ms = {"evaluation_time_ms": 8000, "reveal_window_ms": 200_000, "task_timeout_ms": 500}
     parameters = build_parameters(seats_per_validator=1, scoring=scoring, **durations_ms)
     pool = SimulatedPool(13, parameters, timing=Timing(speed_range=(1, 1)))  # the slowest supported
     start_accusing_round(pool, workers)
     body = finish_round(pool).body
     assert len(body.updates) == len(workers) and body.challenge.rules.row_check_percent == 100
-    assert not any(update.has_false_row for update in body.updates)
+    revealed = [update for update in body.updates if update.reveal]
+    assert any(update.has_false_row for update in revealed)
+    assert all(update.reward or update.deferred_reward for update in revealed)

@@ -1,0 +1,172 @@
+"""An update that fails a statistical test is paid if, and only if, an audit of its claim passes."""
+
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from devtools.pay_study import HONEST_WORK, Work
+from devtools.simulation import world
+from hearthline.protocol import entries
+from hearthline.protocol.scoring.decisions import DeferralReason, NoWeightReason
+from hearthline.protocol.training.procedure import TrainingConfig
+from tests.protocol.test_pay import create_study, get_rewards, list_problems
+
+KEYS, (REFERENCE_KEY,) = world.build_keys("worker", 30), world.build_keys("reference", 1)
+SYBILS = world.build_keys("sybil", 100)
+DIVERGED_WORK = Work(divergence_ratio=4.2)
+DIVERGED_COPY = DIVERGED_WORK._replace(content="copy")
+
+
+def run_rounds(works, reference_work=HONEST_WORK, **overrides):
+    """Run one round for each of `works`, in which no replay finishes before its update's score."""
+    defaults = {
+        "training": TrainingConfig(shard_sequence_count=2048),
+        "reference_workers": (REFERENCE_KEY,),
+        "full_reward_worker_count": 100,
+        "replays_per_validator": 2,
+    }
+    study = create_study(8, **defaults | overrides)
+    for work in works:
+        study.run_round(dict.fromkeys(KEYS, work) | {REFERENCE_KEY: reference_work})
+    return study
+
+
+def sum_earned(records):
+    amounts = Counter()
+    for update in (item for record in records for item in record.body.updates):
+        amounts[update.commit.key] += update.reward + update.deferred_reward
+    return amounts
+
+
+def check_money(study):
+    """Check that each spent unit is pending, vested or a validator's, and that `verify` agrees."""
+    status, vesting = study.pool.machine.get_status(), study.pool.machine.pool.vesting
+    validator_amount = sum(record.header.validator_reward for record in study.records)
+    assert status.spent_amount == (
+        status.pending_amount + study.vested_amounts.total() + validator_amount
+    )
+    assert status.pending_amount == sum(item.amount for item in vesting.accounts.values())
+    assert status.deferred_amount == sum(item.amount for item in vesting.claims.values())
+    assert list_problems(study) == []
+
+
+def test_honest_updates_vest_in_full_whether_deferred_or_pending():
+    study = run_rounds([HONEST_WORK, DIVERGED_WORK] * 2)
+    updates = [item for item in study.records[1].body.updates if item.commit.key in KEYS]
+    assert {(item.deferral_reason, item.reward, item.deferred_reward) for item in updates} == {
+        (DeferralReason.HARMFUL, 0, get_rewards(study.records[1])[REFERENCE_KEY])
+    }
+    check_money(study)
+    study.run_remaining_audits()
+    assert study.vested_amounts == sum_earned(study.records)
+    check_money(study)
+
+
+def test_false_update_is_not_merged_and_does_not_vest_by_the_audit_of_another():
+    study = run_rounds([DIVERGED_COPY, *[HONEST_WORK] * 3])
+    study.run_remaining_audits()
+    honest_amounts = sum_earned(study.records[1:])
+    assert [key for key in KEYS if study.vested_amounts[key] > honest_amounts[key]] == []
+    assert study.records[0].header.accepted_count == 1
+    assert not any(record.header.released_amount for record in study.records)
+    check_money(study)
+
+
+def test_half_of_a_claim_for_several_updates_needs_a_second_audit():
+    study = run_rounds([DIVERGED_WORK] * 3, replays_per_validator=8, slot_retention_rounds=1000)
+    study.run_remaining_audits()
+    transfers = [item for record in study.records for item in record.body.transfers]
+    shares = {round(item.vested / item.released, 3) for item in transfers if item.released}
+    assert 0.5 in shares <= {0.5, 1} and study.vested_amounts == sum_earned(study.records)
+
+
+def test_round_without_any_weight_keeps_its_model_and_pays():
+    study = run_rounds([DIVERGED_WORK], Work(gain_ratio=-1))
+    (record,) = study.records
+    assert record.header.model.digest == record.body.opening.model.digest
+    assert {item.no_weight_reason for item in record.body.updates} == {
+        NoWeightReason.UNVETTED,
+        NoWeightReason.NO_GAIN,
+    }
+    study.run_remaining_audits()
+    assert study.vested_amounts == sum_earned([record]) and len(+study.vested_amounts) == 31
+    check_money(study)
+
+
+def test_in_round_replay_merges_and_pays_only_the_honest_update():
+    study = create_study(3, reference_workers=(REFERENCE_KEY,))
+    works = {REFERENCE_KEY: HONEST_WORK, KEYS[0]: DIVERGED_WORK, KEYS[1]: DIVERGED_COPY}
+    updates = study.run_round(works).body.updates
+    results = {item.commit.key: (item.weight, item.reward) for item in updates}
+    assert results[KEYS[0]] == results[REFERENCE_KEY] > results[KEYS[1]] == (0, 0)
+
+
+def run_beside_sybils(sybil_count, round_count, **overrides):
+    study = create_study(8, full_reward_worker_count=10, **overrides)
+    for number in range(round_count):
+        sybils = world.build_keys(f"sybil-{number}", sybil_count)
+        study.run_round(dict.fromkeys(KEYS, HONEST_WORK) | dict.fromkeys(sybils, DIVERGED_COPY))
+    return study
+
+
+def test_claims_of_sybils_dilute_no_pay_take_no_needed_audit_and_expire():
+    control, study = (run_beside_sybils(count, 6, slot_retention_rounds=2) for count in (0, 60))
+    assert all(sum_earned(study.records)[key] == sum_earned(control.records)[key] for key in KEYS)
+    for number, record in enumerate(study.records[1:], 2):
+        targets = [item.target for item in record.body.audits if item.target.round_number < number]
+        assert set() < {target.shard.worker for target in targets} <= set(KEYS)
+    assert 2 * 60 < len(study.pool.machine.pool.vesting.claims) <= 3 * 60
+    check_money(study)
+    study.run_remaining_audits()
+    assert +study.vested_amounts == sum_earned(control.records)
+
+
+def test_claim_of_a_vetted_key_does_not_expire():
+    study = run_rounds([], slot_retention_rounds=1)
+    study.pool.vet_workers(KEYS)
+    study.run_round(dict.fromkeys(KEYS, Work(gain_ratio=-1)) | {REFERENCE_KEY: HONEST_WORK})
+    assert study.records[0].header.deferred_count == len(KEYS)
+    study.run_remaining_audits()
+    assert len(study.records) > 5 and study.vested_amounts == sum_earned(study.records)
+
+
+def test_released_pay_never_exceeds_the_rewards_of_all_rounds():
+    study = create_study(8, round_reward=10**6)
+    for work in (DIVERGED_WORK, *[HONEST_WORK] * 14):
+        study.run_round(dict.fromkeys(KEYS, work))
+    assert sum(record.header.released_amount for record in study.records) > 5 * 10**5
+    assert study.pool.machine.get_status().spent_amount <= 15 * 10**6
+    check_money(study)
+
+
+def test_released_pay_stays_within_the_total_budget():
+    options = {"round_reward": 10**6, "total_budget": 15 * 10**5, "full_reward_worker_count": 10}
+    study = run_rounds([DIVERGED_WORK] * 2, **options)
+    assert study.pool.machine.get_status().deferred_amount > 15 * 10**5
+    study.run_remaining_audits()
+    assert 10**6 < study.pool.machine.get_status().spent_amount <= 15 * 10**5
+    check_money(study)
+
+
+def test_waiver_releases_no_claim():
+    study = run_rounds([DIVERGED_COPY])
+    pool = study.pool
+    pool.propose_entry(entries.SetParameters(replace(pool.machine.parameters, last_waived_round=1)))
+    pool.offline = set(pool.validator_keys)
+    study.run_remaining_audits()
+    assert (+study.vested_amounts).keys() == {REFERENCE_KEY}
+    check_money(study)
+
+
+@pytest.mark.parametrize("is_vetted", [False, True])
+def test_round_after_an_addition_defers_only_the_pay_of_newcomers(is_vetted):
+    study = run_rounds([HONEST_WORK])
+    pool = study.pool
+    pool.propose_entry(entries.AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
+    pool.vet_workers(SYBILS[:20] * is_vetted)
+    record = study.run_round(dict.fromkeys(SYBILS[:20], HONEST_WORK))
+    expected = None if is_vetted else DeferralReason.UNTESTED
+    assert {item.deferral_reason for item in record.body.updates} == {expected}
+    study.run_remaining_audits()
+    assert study.vested_amounts == sum_earned(study.records)
