@@ -17,11 +17,11 @@ import typing
 from msgspec.structs import replace
 
 from benchmarks import simulate_rounds
-from devtools.certification_model import CertificationModel
-from devtools.certification_study import Attack, CertificationStudy, Padding
 from devtools.simulation import world
+from devtools.simulation.attack_model import CertificationModel
 from devtools.simulation.checks import find_violations
 from devtools.simulation.pool import SimulatedPool
+from devtools.simulation.vetted_attacks import Attack, CertificationStudy, Padding
 from hearthline.bench.coalition.strategies import STRATEGIES
 from hearthline.bench.coalition.view import Coalition
 from hearthline.protocol.committees.sample_rules import COLLUDING_PERCENT

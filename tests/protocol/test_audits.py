@@ -4,11 +4,11 @@ import itertools
 from collections import Counter
 
 import pytest
-from hearthline.operations.replay_defaults import fit_small_pool_replays
 
 from devtools.simulation import world
 from devtools.simulation.checks import is_honest_target
 from hearthline.bench.coalition.view import Coalition
+from hearthline.operations.replay_defaults import fit_small_pool_replays
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.entries import AddAssignees
 from hearthline.protocol.parameters import Parameters

@@ -1,11 +1,11 @@
 """A round whose commitments fit the audit budget merges only those that pass a replay."""
 
 import pytest
-from hearthline.operations.replay_defaults import fit_small_pool_replays
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
 from devtools.simulation import world
 from hearthline.bench.coalition.view import Coalition
+from hearthline.operations.replay_defaults import fit_small_pool_replays
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
 from hearthline.protocol.parameters import Parameters

@@ -11,8 +11,8 @@ import random
 import numpy as np
 from numpy.typing import NDArray
 
-from devtools.certification_study import Attack, draw_paused_count
 from devtools.simulation import world
+from devtools.simulation.vetted_attacks import Attack, draw_paused_count
 from hearthline.protocol.committees.sample_rules import (
     COLLUDING_PERCENT,
     iterate_sample_auditors,
