@@ -97,7 +97,8 @@ def test_wrong_scores_and_paid_attackers_are_violations(tmp_path, start_bench):
     )
     violations = wait_for_report(process, tmp_path, ExitCode.CHECK_FAILED)["violations"]
     rules = {violation.partition(":")[0] for violation in violations}
-    assert rules == {"disputes/wrong-measurement", "P6/attacker-paid", "P6/attacker-vested"}
+    attacker_rules = {f"P6/attacker-{outcome}" for outcome in ("merged", "paid", "vested")}
+    assert rules == {"disputes/wrong-measurement", *attacker_rules}
 
 
 def test_killed_machine_resumes_and_outputs_merge(tmp_path, start_bench):

@@ -6,6 +6,8 @@ import pytest
 
 from hearthline.model.adapter import compute_update_norm
 from hearthline.protocol.arithmetic.previews import compute_preview_size
+from hearthline.protocol.scoring.credit import find_failed_test
+from hearthline.protocol.scoring.decisions import DeferralReason
 from hearthline.worker.connection import connect_pool
 from tests.support.live_pool import start_live_pool
 from tests.support.operations import invoke_command
@@ -18,7 +20,7 @@ async def run_round(live_pool, loses_previews):
         values = round_.add_worker("honest")
         round_.add_worker("copier", values)
         round_.files["liar"] = round_.files["honest"]
-        round_.add_worker("second")  # a single accepted update would be replayed
+        round_.add_worker("second")
         await round_.open_round()
         await asyncio.gather(*map(round_.send_commit, round_.files))
         status = await connection.coordinator.get_status()
@@ -46,7 +48,9 @@ def test_previews_alone_separate_honest_work_from_copies(tmp_path, loses_preview
         round_, values = asyncio.run(run_round(live_pool, loses_previews))
         invoke_command("verify", live_pool.urls[0])
     honest, copier, liar, _ = map(round_.get_result, round_.files)
-    assert not round_.record.body.audits
+    rules = round_.record.body.challenge.rules  # a replay may also have judged one of the updates
+    failures = [find_failed_test(rules, item.measurement, 16, False) for item in (honest, copier)]
+    assert failures == [None, DeferralReason.NOT_FROM_SHARD]
     assert honest.preview_digest and honest.measurement.norm == compute_update_norm(values)
     assert honest.reward and not copier.reward and not copier.has_false_row
     assert liar.has_false_row

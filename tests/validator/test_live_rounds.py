@@ -36,22 +36,23 @@ async def run_flooded_round(live_pool):
         return round_.record
 
 
-def test_unrevealed_commitments_cost_only_their_row_gradients(live_pool):
+def test_unrevealed_commitments_cost_only_row_gradients_and_a_fixed_number_of_replays(live_pool):
     record = asyncio.run(run_flooded_round(live_pool))
-    assert (record.header.commit_count, record.header.accepted_count) == (101, 1)
+    assert (record.header.commit_count, record.header.paid_count) == (101, 1)
     spec, rules = live_pool.pool.genesis.model, record.body.challenge.rules
     token_count = rules.shared_token_count + rules.tokens_per_update
     token_count += 101 * -(-rules.row_check_percent // 100) * 3 * spec.sequence_length
-    (audit,) = record.body.audits  # of the only accepted update
-    token_count += count_replay_tokens(spec, audit.target.shard.sequence_count)
-    token_count += count_replay_tokens(spec, count_public_sequences(record.body.opening.procedure))
+    parameters, procedure = record.body.opening.parameters, record.body.opening.procedure
+    row_count = parameters.replays_per_validator * procedure.shard_sequence_count
+    replay_tokens = count_replay_tokens(spec, row_count + count_public_sequences(procedure))
     max_count = 3 * rules.gradient_batch_count + 1 + len(record.header.step_losses)
     for name in VALIDATOR_NAMES:
         live_pool.wait_for_log(name, f"served round {record.header.round_number}")
         lines = (live_pool.pool.get_node_directory(name) / "usage.jsonl").read_text().splitlines()
         usage = json.loads(lines[-1])
-        assert 0 < usage["evaluation_count"] <= max_count + token_count / spec.batch_token_count
-        assert usage["evaluation_count"] <= 64
+        scoring_count = usage["evaluation_count"] - usage["replay_evaluation_count"]
+        assert 0 < scoring_count <= min(64, max_count + token_count / spec.batch_token_count)
+        assert usage["replay_evaluation_count"] <= replay_tokens / spec.batch_token_count
         assert usage["byte_count"] < 50 * 2 * spec.value_count
 
 

@@ -10,7 +10,7 @@ from tests.support.live_pool import start_live_pool
 from tests.support.operations import invoke_command
 from tests.support.scripted_round import ScriptedRound
 
-COMMIT_COUNT = 58  # all slots but those of the reference workers
+COMMIT_COUNT = 55  # all slots for unvetted keys
 REVEAL_COUNT = 8
 
 

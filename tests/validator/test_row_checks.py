@@ -30,7 +30,8 @@ async def test_arrival_computes_only_what_precomputation_did_not(tmp_path, monke
     tiny = await asyncio.to_thread(get_tiny_round)
     study_round = StudyRound(tiny.pool, tiny.state, StudySettings())
     data = encode_update(tiny.spec, np.ones(tiny.spec.value_count, np.int16), ROW_GAINS)
-    threads, store = ModelThreads(tiny.network, 1), buffers.BufferStore(tmp_path)
+    memory_limit = 0 if case in ("file", "unwritable") else buffers.MEMORY_LIMIT
+    threads, store = ModelThreads(tiny.network, 1), buffers.BufferStore(tmp_path, memory_limit)
 
     async def fetch_blob(blob):
         if case == "lost":
@@ -56,8 +57,6 @@ async def test_arrival_computes_only_what_precomputation_did_not(tmp_path, monke
     counts = [threads.token_count]
     expected = await checks.prepare_check(UPDATE, data, JobPriority.VOTE)
     counts.append(threads.token_count)
-    if case in ("file", "unwritable"):
-        monkeypatch.setattr(buffers, "MEMORY_LIMIT", 0)
     if case == "unwritable":
         monkeypatch.setattr(store, "_append_to_file", fail_write)
     if case == "revealed":
