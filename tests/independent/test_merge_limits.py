@@ -5,11 +5,11 @@ from collections import Counter
 
 import msgspec
 import pytest
+from hearthline.protocol.scoring.baseline import compute_baseline
 from msgspec.structs import replace
 
 from benchmarks.independent.merge_limits import find_unmergeable_keys
 from hearthline.protocol.committees.records import AuditResult, AuditTarget
-from hearthline.protocol.scoring.baseline import compute_baseline
 from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.shards import Shard

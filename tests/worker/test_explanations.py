@@ -3,10 +3,10 @@
 from unittest.mock import AsyncMock, Mock
 
 import pytest
+from hearthline.protocol.scoring.baseline import compute_baseline
 from msgspec.structs import replace
 
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.scoring.baseline import compute_baseline
 from hearthline.protocol.scoring.credit import compute_min_excess
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ZeroReason
 from hearthline.worker.delivery import SubmissionSender
