@@ -11,8 +11,10 @@ from aiohttp import web
 from hearthline.client import failover, transfer_rates
 from hearthline.client.home import HomeClient
 from hearthline.client.sessions import create_session
-from hearthline.protocol.crypto import compute_digest
+from hearthline.protocol.crypto import Signed, compute_digest
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
+from hearthline.protocol.messages import Reveal
 from hearthline.service import create_application, serve_application
 
 DATA = np.random.default_rng(0).bytes(2**18)
@@ -63,6 +65,21 @@ async def test_download_from_a_slow_node_continues_from_another(kind):
         assert ports[0] != ports[-1]
         if kind in ("mean", "rows"):
             assert home.list_nodes()[0].name == str(ports[-1])
+
+
+async def test_home_follows_a_reveal_that_moves_but_gets_no_receipt():
+    async def refuse_reveal(name, method, *arguments, **options):
+        is_home = name == names[0]
+        raise RefusedError(ErrorCode.OVERLOADED if is_home else ErrorCode.REVEAL_LATE, "scripted")
+
+    async with connect_to_nodes(bool) as (home, _):
+        names = [node.name for node in home.list_nodes()]
+        home.storage.send_request = refuse_reveal
+        home.latest_status = SimpleNamespace(send_by_ms=0, reveal_deadline_ms=0)
+        message = Signed(Reveal(1, BLOB.digest, BLOB.size, "0" * 64), "0" * 64, "0" * 128)
+        with pytest.raises(RefusedError, match="reveal_late"):
+            await home.run_upload(home.create_upload(message, DATA))
+        assert home.list_nodes()[0].name == names[1]
 
 
 class SharedLink:

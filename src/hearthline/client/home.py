@@ -106,12 +106,14 @@ class HomeClient(HomeTransport):
         )
 
     def create_upload(self, message: Signed[Reveal], data: Buffer) -> RevealUpload:
-        """Return the upload of an update, after `wait_for_commit_close`."""
+        """Return the upload of an update, after `wait_for_commit_close`. The home follows it."""
         status = self.latest_status
         assert status is not None
-        times_s = map(self.convert_to_local_s, (status.send_by_ms, status.reveal_deadline_ms))
+        send_by_s, end_s = map(
+            self.convert_to_local_s, (status.send_by_ms, status.reveal_deadline_ms)
+        )
         names = [node.name for node in self.list_nodes()]
-        return RevealUpload(self.storage, message, data, names, *times_s)
+        return RevealUpload(self.storage, message, data, names, send_by_s, end_s, self.set_home)
 
     async def run_upload(self, upload: RevealUpload) -> Signed[Receipt]:
         """Return the receipt of `upload`, and stay at the node that gave it."""

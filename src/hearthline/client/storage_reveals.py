@@ -6,7 +6,7 @@ import math
 import re
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass, field
 
 import aiohttp
@@ -73,6 +73,7 @@ class RevealUpload:
     """Sends `data` to the first of `names`, and to the next if that one would fail or be late.
 
     `names` defaults to all nodes in rendezvous order. Both times are on `time.monotonic()`.
+    `report_node` gets the node of each transfer that starts.
     """
 
     def __init__(
@@ -83,6 +84,7 @@ class RevealUpload:
         names: Iterable[str] = (),
         send_by_s: float = -math.inf,
         deadline_s: float = math.inf,
+        report_node: Callable[[str], None] = lambda name: None,
     ) -> None:
         self.last_refusal: Refusal | None = None  # the latest that led to a retry
         self.receipt_node = ""  # the node that returned the receipt
@@ -91,6 +93,7 @@ class RevealUpload:
         self._start_s = time.monotonic()
         self._transport = transport
         self._message = message
+        self._report_node = report_node
         self._data = memoryview(data)
         self._names = deque(
             names
@@ -138,6 +141,7 @@ class RevealUpload:
         ):
             return  # a late copy would only add to the node's load
         self._record_event(transfer.name, "started")
+        self._report_node(transfer.name)
         is_duplicate = any(other.is_complete for other in self._transfers.values())
         self._transfer_count += not is_duplicate
         count, query = self._transfer_count, ""
