@@ -54,10 +54,11 @@ and at most 35 s after the deadline, so most figures of 0.4.0 are lower bounds.
 | 1 Mbit/s down, throughout | 28.4, 30.0, 37.4 | 0.5, 0.5, 0.5 |
 | 1 Mbit/s both ways, from 2 s before the deadline | 22.2, 13.9, 18.3 | 4.2, 2.7, 5.4 |
 
-- The runs did not alternate. Runs 2 and 3 of 0.4.0 shared their cores with other pools. In the first four rounds of the third new run,
-  the validators' gradients took twice as long, although they involve no transfer. Only the first run of 0.4.0 and two new ones are valid controls.
+- The runs did not alternate. Runs 2 and 3 of 0.4.0 and the third new run shared their cores with other pools.
+  Only the first run of 0.4.0 and two new ones are valid controls.
 - "Throughout" begins up to 5 s into the commit window, and the three such rounds are consecutive, so a node may still be named from the previous one.
 - In the last row, 2, 1 and 1 reveals were late (0.4.0: 1, 3 and 2). All had begun in the last 1.3 s. No other round lost one (0.4.0: 11).
+- Round 1, without a fault, waits for the validators' first replays: 1.9 s in 0.4.0, and 3.3 and 3.8 s on the busier machine of the new runs. This was not examined further.
 - In the 4.2 s, the seal took 3.5 s.
 - No other node was ever named. In 3 of the 15 faulty rounds, the slow one was not named at finality.
 

@@ -40,8 +40,9 @@ def report_slow_node(pool, name="storage-0"):
 
 
 def test_only_the_sums_on_a_slow_node_are_recomputed():
-    pool = create_pool(20)
-    pool.start_round(world.build_keys("worker", 30))
+    pool, workers = create_pool(20), world.build_keys("worker", 30)
+    pool.vet_workers(workers)
+    pool.start_round(workers)
     machine, merge = pool.machine, pool.machine.committees.merge
     run_until(pool, lambda: merge.levels[1])
     keys = pool.validator_keys
