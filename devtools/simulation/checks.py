@@ -79,6 +79,8 @@ def _check_weights(record: RoundRecord, colluders: frozenset[PublicKey]) -> dict
         for sample in record.body.evidence.samples
         if any(report.key not in colluders for report in sample.reports)
     }
+    for vote in record.body.evidence.confirmed_votes:
+        checked_keys.update(vote.shard.worker for i in vote.reports if i.key not in colluders)
     has_refutation = any(item.replay is ReplayVerdict.REFUTED for item in updates)
     return {
         "a false update of a key that is not eligible has weight": any(

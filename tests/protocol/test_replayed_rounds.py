@@ -9,6 +9,7 @@ from hearthline.operations.replay_defaults import fit_small_pool_replays
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring.decisions import ReplayVerdict
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import (
     finish_round,
@@ -45,16 +46,19 @@ def test_unreplayed_false_update_cannot_supply_a_whole_step():
 
 
 @pytest.mark.parametrize("seed", range(10))
+@pytest.mark.parametrize("is_vetted", [False, True])
 @pytest.mark.parametrize("strategy", ["answer_never", "falsify_audits"])
-def test_colluding_auditors_cannot_get_a_lone_false_update_merged(strategy, seed):
+def test_colluding_auditors_cannot_get_a_lone_false_update_merged(strategy, is_vetted, seed):
     pool = create_pool(40, seed, replays_per_validator=2, training=LONG_SHARDS)
     keys = world.build_keys("worker", 1)
     pool.coalition = Coalition(strategy, frozenset(pool.validator_keys[:6]), frozenset(keys))
     pool.offline = set(pool.validator_keys[6:8])
-    pool.start_round(keys, dict.fromkeys(keys, "copy"))
+    pool.vet_workers(keys * is_vetted)
+    pool.start_round(keys, dict.fromkeys(keys, "poison"))
     while (record := pool.run_batch()) is None:
         assert not pool.machine.get_status().is_overdue
-    assert (record.header.step, record.header.failed_audit_count) == (0, 1)
+    assert (record.header.step, record.header.vested_amount) == (0, 0)
+    assert record.body.updates[0].replay in (ReplayVerdict.FAILED, ReplayVerdict.UNDECIDED)
 
 
 @pytest.mark.parametrize("offline_count", [0, 1])

@@ -316,6 +316,7 @@ class Committees:
             evidence,
             audits=self._audits.build_evidence() + self.replays.build_vote_evidence(),
             samples=self.replays.build_sample_evidence() if self._inputs else (),
+            confirmed_votes=self.replays.list_confirmed_votes(),
         )
         evidence = self._add_penalized_answers(evidence)
         audits, unfinished_audits = self._audits.list_requested_results()

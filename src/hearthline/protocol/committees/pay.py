@@ -51,6 +51,8 @@ def iterate_paid_answers(
     for sample in evidence.samples:  # the whole shard is trained before its commitment is known
         token_count = count_replay_tokens(spec, opening.procedure.shard_sequence_count)
         groups.append((_list_paid_replays(opening, sample), token_count))
+    for vote in evidence.confirmed_votes:
+        groups.append((vote.reports, count_replay_tokens(spec, vote.shard.sequence_count)))
     groups += [(answers.reports, step_tokens) for answers in evidence.steps]
     if evidence.evaluation:
         groups.append((evidence.evaluation.reports, spec.batch_token_count))

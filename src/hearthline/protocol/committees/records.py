@@ -133,6 +133,15 @@ class SampleEvidence(msgspec.Struct, frozen=True):
     reports: tuple[Signed[Report], ...] = ()
 
 
+class ConfirmedVote(msgspec.Struct, frozen=True):
+    """The first draws of an unfinished vote that confirm the update with `sketch`."""
+
+    shard: Shard
+    sketch: bytes
+    offset: int  # of the vote's `AuditDraw`
+    reports: tuple[Signed[Report], ...]
+
+
 class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     """The signed answers from which anyone can check measurements, audits, losses and pay."""
 
@@ -147,6 +156,7 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     evaluation: Answers | None = None
     audits: tuple[AuditEvidence, ...] = ()
     samples: tuple[SampleEvidence, ...] = ()  # in the order of the draw
+    confirmed_votes: tuple[ConfirmedVote, ...] = ()
     # All answers of the penalized validators, except to unfinished audits.
     penalized_reports: tuple[Signed[Report], ...] = ()
     penalized_claims: tuple[Signed[SumClaim], ...] = ()

@@ -4,8 +4,9 @@ A replay needs the shard and the model, but not the update. So replays are annou
 for reservations, and run beside the workers' training. Their tasks open when the commits close,
 which discloses the seed of the sketches.
 
-If the budget covers all keys, each gets a vote, and the round waits for those. Otherwise a secret
-sample of the eligible keys is replayed, and the rest of the budget goes to votes on unvetted keys.
+If the budget covers all keys, each gets a vote, and the round waits for those as long as most of
+their auditors work. Otherwise a secret sample of the eligible keys is replayed, and the rest of the
+budget goes to votes on unvetted keys.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -21,17 +22,21 @@ from hearthline.protocol.committees.audits import (
 )
 from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
+from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.records import (
     AuditDraw,
     AuditEvidence,
     AuditProgress,
     AuditResult,
+    ConfirmedVote,
     SampleDispute,
     SampleEvidence,
 )
 from hearthline.protocol.committees.registry import TaskRegistry
 from hearthline.protocol.committees.sample_rules import (
+    COLLUDING_PERCENT,
     draw_keys,
+    find_confirming_rows,
     iterate_sample_auditors,
     plan_samples,
 )
@@ -98,6 +103,17 @@ class RoundReplays:
         self._open_votes: list[Audit] = []
         self._has_unreplayed_keys = False  # that are eligible, and have committed
         self._finished: dict[PublicKey, tuple[ReplayVerdict, bytes]] = {}  # with the sketch
+        self._voted_updates: list[RevealedUpdate] = []  # of `_finished`
+        self._opened_ms = 0  # of the tasks
+        self._wait_end_ms: int | None = None
+
+    @property
+    def is_wait_over(self) -> bool:
+        """Whether most first auditors have answered, and the others have had as long again.
+
+        Their replacements would need the time of whole replays, which silence could add for free.
+        """
+        return self._wait_end_ms is not None and self._registry.clock_ms >= self._wait_end_ms
 
     def announce_replays(self, standings: Mapping[PublicKey, Standing]) -> None:
         """Draw from the keys that have a slot at the cutoff, and tell the auditors."""
@@ -131,7 +147,7 @@ class RoundReplays:
         fallback_reason: FallbackReason | None,
     ) -> None:
         """Request the results for the committed `shards`. Idle reservations prevent no vote."""
-        registry = self._registry
+        registry, self._opened_ms = self._registry, self._registry.clock_ms
         self.are_awaited = self._is_enabled and len(shards) <= self._covered_count
         if self.are_awaited:
             self._sample_auditors = {}
@@ -155,6 +171,19 @@ class RoundReplays:
         self._open_votes = [
             vote for vote in self._open_votes if not vote.advance_vote() and vote.is_open
         ]
+        # A pool too small for a colluder always waits, since one absent validator is a large share.
+        may_have_colluders = len(self._registry.keys) * COLLUDING_PERCENT >= 100
+        if self.are_awaited and may_have_colluders and self._wait_end_ms is None:
+            auditors = set().union(*map(self._list_first_auditors, self._tasks))
+            busy = {
+                validator
+                for vote in self._open_votes
+                for validator in vote.awaited.intersection(
+                    self._list_first_auditors(vote.shard.worker)
+                )
+            }
+            if 2 * len(busy) < len(auditors):
+                self._wait_end_ms = 2 * self._registry.clock_ms - self._opened_ms
 
     def discard_results(self) -> None:
         """Make the votes so far inconclusive, since they may rely on discarded suspensions."""
@@ -181,9 +210,11 @@ class RoundReplays:
             return None
         if isinstance(task, Sample):
             return task.compute_verdict(update.sketch)
-        if (result := task.build_result(update.sketch)) is None:
-            return ReplayVerdict.PASSED if self.is_awaited(update) else ReplayVerdict.UNDECIDED
-        return ReplayVerdict.PASSED if result.is_passed else ReplayVerdict.FAILED
+        if (result := task.build_result(update.sketch)) is not None:
+            return ReplayVerdict.PASSED if result.is_passed else ReplayVerdict.FAILED
+        if self.is_awaited(update) and not self.is_wait_over:
+            return ReplayVerdict.PASSED
+        return ReplayVerdict.CONFIRMED if self._confirm_vote(update) else ReplayVerdict.UNDECIDED
 
     def finish_replay(self, update: RevealedUpdate) -> None:
         """Accept no further answer for `update`, whose weight is being fixed."""
@@ -194,6 +225,8 @@ class RoundReplays:
         verdict = self.get_verdict(update)
         assert verdict is not None
         self._finished[key] = (verdict, update.sketch)
+        if isinstance(task, Audit):
+            self._voted_updates.append(update)
         if verdict is ReplayVerdict.REFUTED:
             self._fall_back(FallbackReason.REFUTED_SAMPLE)
 
@@ -236,6 +269,15 @@ class RoundReplays:
         votes = (task for task in self._tasks.values() if isinstance(task, Audit))
         return tuple(filter(None, (vote.build_evidence() for vote in votes)))
 
+    def list_confirmed_votes(self) -> tuple[ConfirmedVote, ...]:
+        """Return the evidence of each update that only the first draws of its vote confirm."""
+        updates = (
+            item
+            for item in self._voted_updates
+            if self.get_verdict(item) is ReplayVerdict.CONFIRMED
+        )
+        return tuple(filter(None, map(self._confirm_vote, updates)))
+
     def build_sample_evidence(self) -> tuple[SampleEvidence, ...]:
         """Return every sample in the order of the draw, also those of keys without a commitment."""
         return tuple(
@@ -249,6 +291,24 @@ class RoundReplays:
         if self._has_unreplayed_keys and self.fallback_reason is None:
             self.fallback_reason = reason
 
+    def _list_first_auditors(self, key: PublicKey) -> list[int]:
+        auditors = self._vote_starts[key].order[: self._vote_size]
+        return [self._registry.indexes[auditor] for auditor in auditors]
+
+    def _confirm_vote(self, update: RevealedUpdate) -> ConfirmedVote | None:
+        """An unvetted key may always cheat, so only the result of its vote gives it weight."""
+        key, tolerance = update.shard.worker, self._registry.parameters.audit_tolerance
+        if not (isinstance(vote := self._tasks[key], Audit) and update.standing.is_vetted):
+            return None
+        auditors = [item for item in self._list_first_auditors(key) if item in vote.rows]
+        rows = [vote.rows[item] for item in auditors]
+        indexes = find_confirming_rows(tolerance, self._vote_size, rows, update.sketch)
+        entries = (vote.entries[auditors[index]] for index in indexes)
+        reports = tuple(entry.message for entry in entries if isinstance(entry, ReportEntry))
+        draw = self._vote_starts[key].draw
+        assert draw is not None
+        return ConfirmedVote(update.shard, update.sketch, draw.offset, reports) if reports else None
+
     def _draw_vote(self, key: PublicKey) -> AuditProgress:
         """Give each vote the validators after those of the last one, so that shares are equal."""
         registry = self._registry
@@ -259,8 +319,8 @@ class RoundReplays:
         return self._vote_starts[key]
 
     def _announce_vote(self, key: PublicKey) -> None:
-        auditors = self._draw_vote(key).order[: self._vote_size]
-        self._announce_replay(key, map(self._registry.indexes.__getitem__, auditors))
+        self._draw_vote(key)
+        self._announce_replay(key, self._list_first_auditors(key))
 
     def _announce_replay(self, key: PublicKey, auditors: Iterable[int]) -> None:
         registry = self._registry

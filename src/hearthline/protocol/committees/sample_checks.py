@@ -10,12 +10,14 @@ from hearthline.protocol.committees.answer_checks import (
     run_checks,
     run_task_checks,
 )
+from hearthline.protocol.committees.audit_draws import list_auditor_order
 from hearthline.protocol.committees.audits import AUDIT_VALUE_COUNT
 from hearthline.protocol.committees.input_digests import compute_audit_input_digest
-from hearthline.protocol.committees.records import AuditTarget, SampleEvidence
-from hearthline.protocol.committees.replays import count_covered_updates
+from hearthline.protocol.committees.records import AuditTarget, ConfirmedVote, SampleEvidence
+from hearthline.protocol.committees.replays import count_covered_updates, count_vote_replays
 from hearthline.protocol.committees.sample_rules import (
     draw_keys,
+    find_confirming_rows,
     iterate_sample_auditors,
     judge_sample,
     plan_samples,
@@ -28,9 +30,10 @@ from hearthline.protocol.shards import Shard, derive_shard_seed
 
 
 def list_sample_targets(body: RoundBody) -> list[AuditTarget]:
-    """Return the revealed updates of the round's sample, with the sketches that judged them."""
+    """Return the revealed updates of the sample and of confirmed votes, with their sketches."""
     number = body.opening.round_number
-    return [
+    votes = [AuditTarget(number, item.shard, item.sketch) for item in body.evidence.confirmed_votes]
+    return votes + [
         AuditTarget(number, _build_shard(body, sample), sample.sketch)
         for sample in body.evidence.samples
         if sample.sketch is not None
@@ -74,6 +77,8 @@ class SampleChecker(AnswerChecker):
         auditors = iterate_sample_auditors(self._body.seed, self._opening)
         samples = zip(self._evidence.samples, auditors, strict=False)
         yield from run_task_checks("sample", self._check_sample, samples)
+        votes = zip(self._evidence.confirmed_votes)
+        yield from run_task_checks("confirmed vote", self._check_confirmed_vote, votes)
         yield from run_checks(self._check_draw, self._check_votes, self._check_fallback)
 
     def _check_draw(self) -> None:
@@ -116,6 +121,29 @@ class SampleChecker(AnswerChecker):
             f"the signed replays of {sample.worker} give {verdict}, not {update.replay}",
         )
 
+    def _check_confirmed_vote(self, vote: ConfirmedVote) -> None:
+        key, validators = vote.shard.worker, self._opening.validators
+        update = self._updates.get(key)
+        is_confirmed = update is not None and update.replay is ReplayVerdict.CONFIRMED
+        require_evidence(is_confirmed and key not in self._sampled_keys, "it confirms no update")
+        assert update is not None
+        shard = Shard(
+            key, derive_shard_seed(self._body.seed, key), update.commit.body.sequence_count
+        )
+        require_evidence(vote.shard == shard, "it replays another shard than the committed one")
+        require_evidence(len(vote.sketch) == SKETCH_SIZE, "its sketch has the wrong size")
+        count = count_vote_replays(self._parameters, len(validators))
+        require_evidence(0 <= vote.offset < len(validators), "its offset is out of range")
+        auditors = list_auditor_order(self._body.seed, validators, vote.offset)[:count]
+        input_digest = compute_audit_input_digest(self._opening.round_number, shard)
+        self._check_signers(
+            vote.reports, {self._indexes[item] for item in auditors}, lambda _: input_digest
+        )
+        shape = (1, AUDIT_VALUE_COUNT)
+        rows = [tuple(decode_report(item, shape)[0].tolist()) for item in vote.reports]
+        indexes = find_confirming_rows(self._parameters.audit_tolerance, count, rows, vote.sketch)
+        require_evidence(0 < len(indexes) == len(rows), "too few of its first draws match")
+
     def _check_votes(self) -> None:
         """Check the verdict of each update outside the sample against the round's audits."""
         verdicts = {
@@ -123,7 +151,10 @@ class SampleChecker(AnswerChecker):
             for audit in self._body.audits
             if audit.target.round_number == self._opening.round_number
         }
-        vote_count = 0
+        confirmed_keys, vote_count = (
+            {item.shard.worker for item in self._evidence.confirmed_votes},
+            0,
+        )
         for key, update in self._updates.items():
             if key in self._sampled_keys:
                 continue
@@ -134,6 +165,8 @@ class SampleChecker(AnswerChecker):
             expected: list[ReplayVerdict | None] = [] if must_have_vote else [None]
             if may_have_vote and key in verdicts:
                 expected = [ReplayVerdict.PASSED if verdicts.pop(key) else ReplayVerdict.FAILED]
+            elif may_have_vote and key in confirmed_keys and update.standing.is_vetted:
+                expected = [ReplayVerdict.CONFIRMED]
             elif may_have_vote:
                 expected.append(ReplayVerdict.UNDECIDED)
             require_evidence(

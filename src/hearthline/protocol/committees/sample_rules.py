@@ -82,6 +82,19 @@ def find_agreeing_rows(audit_tolerance: float, rows: Sequence[Row]) -> list[int]
     return max(groups, key=len, default=[])
 
 
+def find_confirming_rows(
+    audit_tolerance: float, auditor_count: int, rows: Sequence[Row], sketch: bytes
+) -> list[int]:
+    """Return the indexes of the `rows` that confirm a vetted key's update without a vote's result.
+
+    They must be two thirds of the vote's first `auditor_count` draws. Colluders have 6 of 9 about
+    as rarely as all 4 seats of a sample, and can block one vote in 11 with the paused validators.
+    """
+    matching = [i for i, row in enumerate(rows) if is_replay_matching(audit_tolerance, row, sketch)]
+    agreeing = find_agreeing_rows(audit_tolerance, [rows[index] for index in matching])
+    return [matching[index] for index in agreeing] if 3 * len(agreeing) >= 2 * auditor_count else []
+
+
 def judge_sample(
     audit_tolerance: float, auditor_count: int, rows: Sequence[Row], sketch: bytes
 ) -> ReplayVerdict:

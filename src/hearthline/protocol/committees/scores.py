@@ -95,7 +95,8 @@ class Scores:
         context, parameters = self._context, self._context.registry.parameters
         if self._replays.are_awaited:
             is_pending = any(map(self._replays.is_awaited, leaf.updates))
-            timeout_ms = self._replays.compute_timeout_ms(parameters)
+            is_over = self._replays.is_wait_over
+            timeout_ms = 0 if is_over else self._replays.compute_timeout_ms(parameters)
         else:
             checks = leaf.failed_checks if context.rules.is_training_open else None
             is_pending = checks is not None and checks.is_open

@@ -24,7 +24,9 @@ class ReplayVerdict(StrEnum):
 
     PASSED = "passed"  # by a vote, which is an audit
     FAILED = "failed"
-    CONFIRMED = "confirmed"  # a sample: most of its auditors match the update, and none differs
+    # A sample: most of its auditors match the update, and none differs. An unfinished vote on a
+    # vetted key: two thirds of its first draws match.
+    CONFIRMED = "confirmed"
     DISPUTED = "disputed"  # a sample: an auditor has another result
     REFUTED = "refuted"  # a sample: all its auditors agree on another result
     UNDECIDED = "undecided"  # too few auditors had answered when the update was scored

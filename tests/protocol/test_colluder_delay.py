@@ -1,0 +1,84 @@
+"""Colluders add at most a second to a round, or lose stake. All times are simulated."""
+
+import functools
+
+import pytest
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from devtools.simulation.histories import list_problems
+from devtools.simulation.pool import SimulatedPool
+from hearthline.bench.coalition.strategies import STRATEGIES
+from hearthline.bench.coalition.view import Coalition
+from hearthline.protocol.committees.evidence import find_evidence_problems
+from hearthline.protocol.scoring.decisions import ReplayVerdict
+from hearthline.protocol.training.procedure import TrainingConfig
+from tests.support.committees import finish_round, get_finality_ms, run_hostile_round, split_results
+from tests.support.simulation import build_parameters
+
+WORKERS = world.build_keys("worker", 20)
+
+
+def create_fitted_pool():
+    """Return a pool whose announced replays fit the commit window, but no further ones a round."""
+    training = TrainingConfig(shard_sequence_count=1024)
+    parameters = build_parameters(commit_window_ms=60_000, reveal_window_ms=6000, training=training)
+    return SimulatedPool(40, parameters)
+
+
+@functools.cache
+def measure_control_ms(worker_count):
+    options = {"colluding_share": 0, "are_vetted": True}
+    return get_finality_ms(
+        run_hostile_round(create_fitted_pool(), "mixed", worker_count, **options)
+    )
+
+
+@pytest.mark.parametrize("worker_count", [20, 150], ids=["covered", "sampled"])
+@pytest.mark.parametrize("strategy", STRATEGIES)
+def test_colluders_add_at_most_a_second_or_lose_stake(strategy, worker_count):
+    pool = create_fitted_pool()
+    record = run_hostile_round(pool, strategy, worker_count, are_vetted=True)
+    colluders, honest = split_results(pool, record)
+    added_ms = get_finality_ms(record) - measure_control_ms(worker_count)
+    assert added_ms <= 1000 or any(result.slashed for result in colluders)
+    assert not any(result.slashed for result in honest)
+    assert record.header.accepted_count >= 0.3 * worker_count
+
+
+def run_covered_round(strategy, vetted_keys, contents=None):
+    pool = create_fitted_pool()
+    pool.coalition = Coalition(
+        strategy, frozenset(pool.validator_keys[:6]), frozenset(contents or ())
+    )
+    pool.vet_workers(vetted_keys)
+    pool.start_round(WORKERS, contents)
+    return pool, finish_round(pool)
+
+
+@pytest.mark.parametrize("strategy", ["ignore_samples", "contradict_samples"])
+def test_unfinished_vote_confirms_only_the_honest_update_of_a_vetted_key(strategy):
+    pool, record = run_covered_round(strategy, WORKERS[:14], dict.fromkeys(WORKERS[:4], "poison"))
+    verdicts = [update.replay for update in record.body.updates]
+    assert set(verdicts[:4]) <= {ReplayVerdict.FAILED, ReplayVerdict.UNDECIDED}
+    assert ReplayVerdict.CONFIRMED in set(verdicts[4:14]) - set(verdicts[14:])
+    assert ReplayVerdict.UNDECIDED in verdicts[14:]
+    assert list_problems(pool.genesis_json, [record]) == []
+
+
+@pytest.mark.parametrize(
+    ("change_vote", "expected"),
+    [
+        (lambda vote: [], "expected undecided"),
+        (lambda vote: [replace(vote, reports=vote.reports[:5])], "too few"),
+        (lambda vote: [replace(vote, reports=vote.reports[:1] * 6)], "two answers"),
+        (lambda vote: [replace(vote, sketch=bytes(len(vote.sketch)))], "too few"),
+        (lambda vote: [replace(vote, offset=(vote.offset + 9) % 40)], "not drawn"),
+    ],
+)
+def test_verify_rejects_a_changed_confirmed_vote(change_vote, expected):
+    pool, record = run_covered_round("ignore_samples", WORKERS)
+    first, *others = record.body.evidence.confirmed_votes
+    evidence = replace(record.body.evidence, confirmed_votes=(*change_vote(first), *others))
+    record = replace(record, body=replace(record.body, evidence=evidence))
+    assert expected in " ".join(find_evidence_problems(pool.machine.pool_id, world.SPEC, record))
