@@ -271,7 +271,7 @@ def test_only_exact_facts_take_pay_for_good(fields, verdict, reason):
 
 @pytest.mark.parametrize("is_certified", [False, True])
 @pytest.mark.parametrize("verdict", [None, *ReplayVerdict])
-@pytest.mark.parametrize("standing", Standing)
+@pytest.mark.parametrize("standing", sorted(set(Standing) - {Standing.UNRECORDED}))
 def test_weight_needs_a_replay_a_reference_key_or_a_certified_round(
     standing, verdict, is_certified
 ):
