@@ -9,7 +9,12 @@ from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Reservation
 from tests.coordinator.test_faults import wait_for_trim
-from tests.support.synthetic_pool import VERSION_HEADERS, count_useful_updates, derive_key
+from tests.support.synthetic_pool import (
+    COVERED_WORKER_COUNT,
+    VERSION_HEADERS,
+    count_useful_updates,
+    derive_key,
+)
 
 
 async def test_slot_without_a_seed_needs_a_quorum(replicated_cluster):
@@ -40,7 +45,7 @@ async def test_coordinator_that_cannot_append_is_unavailable_until_it_can(cluste
     assert await cluster.read_metric("hearthline_available") == 0
     assert "cannot append" in str(await cluster.client.send_request("/v1/alerts", list))
     resource.prlimit(pid, resource.RLIMIT_FSIZE, limits)
-    header = await cluster.run_round()
+    header = await cluster.run_round(COVERED_WORKER_COUNT)
     assert header.accepted_count == count_useful_updates(header)
     cluster.processes.get_log_path(name).write_text("")  # logging has reported its failed writes
 

@@ -15,6 +15,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.messages import PayoutAddress
 from tests.support.refusals import get_refusal_code
 from tests.support.synthetic_pool import (
+    COVERED_WORKER_COUNT,
     VERSION_HEADERS,
     build_submission,
     count_useful_updates,
@@ -98,7 +99,7 @@ async def test_coordinator_without_a_quorum_serves_only_immutable_facts(replicat
 
     for name in others:
         cluster.processes.resume_node(name)
-    header = await cluster.run_round()
+    header = await cluster.run_round(COVERED_WORKER_COUNT)
     assert header.accepted_count == count_useful_updates(header)
 
 
@@ -141,13 +142,14 @@ async def test_empty_and_old_disks_catch_up_from_a_snapshot(replicated_cluster, 
 
 async def test_round_finishes_after_all_coordinators_crash(replicated_cluster):
     cluster = replicated_cluster
-    submissions, _ = await cluster.commit_round(10)
+    submissions, _ = await cluster.commit_round(COVERED_WORKER_COUNT)
     await cluster.client.append_entries([submission.build_entry() for submission in submissions])
     for action in (cluster.processes.kill_node, cluster.processes.restart_node):
         for name in cluster.urls:
             action(name)
     header = await cluster.finish_round()
-    assert (header.reveal_count, header.accepted_count) == (10, count_useful_updates(header))
+    assert header.reveal_count == COVERED_WORKER_COUNT
+    assert header.accepted_count == count_useful_updates(header)
 
 
 async def test_restored_database_skips_rounds_and_reaches_an_empty_peer(replicated_cluster):

@@ -9,6 +9,7 @@ from hearthline.protocol.messages import LeaveRequest
 from hearthline.protocol.records import compute_body_digest, compute_header_digest
 from tests.support.refusals import get_refusal_code
 from tests.support.synthetic_pool import (
+    COVERED_WORKER_COUNT,
     HOUR_MS,
     SPEC,
     build_submission,
@@ -21,7 +22,7 @@ from tests.support.synthetic_pool import (
 async def test_final_rounds_are_chained_and_equal_after_a_crash(cluster):
     client = cluster.client
     await cluster.run_round()
-    await cluster.run_round()
+    await cluster.run_round(COVERED_WORKER_COUNT)
     headers = await client.get_headers()
     records = [await client.get_record(header.round_number) for header in headers]
     assert [record.header for record in records] == headers

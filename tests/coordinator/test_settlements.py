@@ -18,6 +18,7 @@ from hearthline.operations.connection import connect_operator
 from hearthline.operations.settlement import settle_vested_rewards
 from hearthline.pool.settlement_files import get_settlement_path
 from hearthline.protocol.crypto import get_public_key
+from hearthline.protocol.entries import VetWorkers
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger import is_payment_valid
 from tests.support.refusals import get_refusal_code
@@ -157,6 +158,7 @@ async def test_range_that_was_paid_before_a_restore_is_not_paid_again(cluster, t
     keys = [*cluster.validator_keys, *(derive_key("worker", index) for index in range(4))]
     await set_addresses(cluster, keys)
     await cluster.change_parameters(replays_per_validator=3)  # too few for four in-round audits
+    await cluster.client.append_entries([VetWorkers(tuple(map(get_public_key, keys[-4:])))])
     first_header = await cluster.run_round(4)
     assert first_header.worker_reward > first_header.vested_amount == 0
     await back_up_database(cluster, tmp_path / "backup")
