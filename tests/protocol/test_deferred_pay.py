@@ -170,3 +170,15 @@ def test_round_after_an_addition_defers_only_the_pay_of_newcomers(is_vetted):
     assert {item.deferral_reason for item in record.body.updates} == {expected}
     study.run_remaining_audits()
     assert study.vested_amounts == sum_earned(study.records)
+
+
+def test_claim_that_a_lost_round_has_paid_is_not_released_again():
+    study = run_rounds([DIVERGED_WORK])
+    claims, machine = sum_earned(study.records), study.pool.machine
+    paid_amounts = {KEYS[0]: claims[KEYS[0]], KEYS[1]: claims[KEYS[1]] // 3}
+    study.pool.propose_entry(entries.SkipRounds(machine.pool.next_round_number + 2))
+    machine.pool.vesting.add_lost_payments(paid_amounts)
+    while machine.pool.vesting.needs_audits:
+        study.run_round({})
+    assert all(study.vested_amounts[key] + paid_amounts.get(key, 0) == claims[key] for key in KEYS)
+    assert list_problems(study) == []

@@ -166,7 +166,7 @@ class PendingAmounts:
         progress.spent_amount += header.worker_reward + header.validator_reward
         progress.add_round(parameters, header)
         room = max(0, budget - progress.spent_amount - progress.reserved_amount) if budget else None
-        is_exact = not budget or not (self._has_lost_rounds or self._refunds is None)
+        is_exact = not (self._has_lost_rounds or (budget and self._refunds is None))
         yield from self._claims.check_releases(record.body, room, is_limit_exact=is_exact)
 
     def _check_keys(self, record: RoundRecord) -> Iterator[str]:

@@ -13,7 +13,7 @@ draws from a claim in the same way, and a pass releases it.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Sequence, Set
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 
 import msgspec
 
@@ -97,6 +97,20 @@ class VestingLedger(msgspec.Struct):
             if claim.dispute and not claim.in_audit:
                 accusers = {report.key for report in claim.dispute.accusations}
                 claim.dispute = None if accusers <= excluded_auditors else claim.dispute
+
+    def add_lost_payments(self, amounts: Mapping[PublicKey, int]) -> None:
+        """Count `amounts`, which were paid for lost rounds, toward refunds and claims.
+
+        Those rounds may have refunded or released them already.
+        """
+        self.refunds.add_lost_payments(amounts)
+        remaining = Counter(amounts)
+        for claim_id, claim in self.claims.items():
+            for tranche in claim.tranches:
+                amount = min(tranche.amount, remaining[get_key(claim_id)])
+                remaining[get_key(claim_id)] -= amount
+                tranche.amount -= amount
+                self.deferred_amount -= amount
 
     def sum_amounts_by_key(self) -> dict[PublicKey, int]:
         """Return each key's pending amount."""
@@ -388,7 +402,7 @@ class VestingLedger(msgspec.Struct):
 
 def get_auditor_count(parameters: Parameters, amount: int, collateral: int) -> int:
     """Return the matching replays that vest `amount`, if a failure also forfeits `collateral`."""
-    has_collateral = collateral * MAX_COLLATERAL_RATIO >= amount
+    has_collateral = collateral * MAX_COLLATERAL_RATIO >= max(1, amount)
     return parameters.audit_size if has_collateral else parameters.first_audit_size
 
 
