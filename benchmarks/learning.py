@@ -59,8 +59,8 @@ def list_pools(model):
         honest = {"worker_counts": [48] * ROUND_COUNT}
         runs |= {
             "attack-none": honest,
-            "attack-unaudited": honest | {"attacker_count": 32},
-            "attack-audited": honest | {"attacker_count": 32, "has_in_round_audits": True},
+            "attack-unvetted": honest | {"attacker_count": 32},
+            "attack-audited": honest | {"attacker_count": 32, "has_replays": True},
             "long-steady": {"worker_counts": [16] * 200, "has_round_limit": False},
             "long-changing": {
                 "worker_counts": [count for count in (32, 2, 32, 4) for _ in range(50)],

@@ -70,7 +70,7 @@ def run_pool(
     worker_counts,
     process_count,
     attacker_count=0,
-    has_in_round_audits=False,
+    has_replays=False,
     has_round_limit=True,
 ):
     """Run one round for each of `worker_counts`, with the settings that `init` chose."""
@@ -79,7 +79,7 @@ def run_pool(
     pool = dataclasses.replace(pool, parameters=parameters)
     settings = StudySettings(
         checks_honest_rows=False,
-        has_in_round_audits=has_in_round_audits,
+        has_replays=has_replays,
         process_count=process_count,
     )
     behaviors = Counter(assign_behaviors(DEFAULT_ATTACKER_MIX, attacker_count))
@@ -94,7 +94,7 @@ def run_pool(
                 "worker_count": count,
                 "paid_count": sum(update.reward > 0 for update in honest),
                 "zero_reasons": Counter(
-                    update.zero_reason for update in honest if not update.weight
+                    update.zero_reason for update in honest if update.zero_reason
                 ),
                 "honest_weight": sum(
                     item.weight for item in outcome.updates if item.label == HONEST

@@ -1,6 +1,5 @@
 """Pay per sequence of partial shards, relative to the full shards of the same rounds."""
 
-import dataclasses
 from collections import defaultdict
 
 import numpy as np
@@ -12,13 +11,8 @@ from devtools.study.settings import Cohort, StudySettings, build_honest_cohorts
 DIVISORS = {"1/8": 8, "1/4": 4, "1/2": 2}
 
 
-class PartialRound(StudyRound):
-    """A round in which the cohorts named in DIVISORS train that share of their shards."""
-
-    def build_context(self, cohort, owner_index=0):
-        context = super().build_context(cohort, owner_index)
-        count = context.sequence_count // DIVISORS.get(cohort.name, 1)
-        return dataclasses.replace(context, sequence_count=count)
+def get_amounts(update):
+    return update.reward + update.deferred_reward, update.credit
 
 
 def main():
@@ -27,16 +21,19 @@ def main():
     arguments = parser.parse_args()
     pool, state = start_study(arguments)
     settings = StudySettings(checks_honest_rows=False, process_count=arguments.processes)
-    cohorts = [*build_honest_cohorts(9), *(Cohort("honest", 4, name) for name in DIVISORS)]
+    cohorts = build_honest_cohorts(9) + [
+        Cohort("honest", 4, name, is_vetted=True, shard_divisor=divisor)
+        for name, divisor in DIVISORS.items()
+    ]
     rows = defaultdict(list)
     for _ in range(arguments.rounds):
-        state, outcome = PartialRound(pool, state, settings).run_cohorts(cohorts)
+        state, outcome = StudyRound(pool, state, settings).run_cohorts(cohorts)
         full_updates = [item for item in outcome.updates if item.cohort not in DIVISORS]
-        means = np.mean([(item.reward, item.credit) for item in full_updates], axis=0)
+        means = np.mean([get_amounts(item) for item in full_updates], axis=0)
         for item in outcome.updates:
-            ratios = DIVISORS.get(item.cohort, 1) * np.array([item.reward, item.credit]) / means
-            rows[item.cohort].append([item.credit > 0, *ratios])
-    print("share: accepted, pay per sequence, credit per sequence")
+            ratios = DIVISORS.get(item.cohort, 1) * np.array(get_amounts(item)) / means
+            rows[item.cohort].append([item.reward > 0, *ratios])
+    print("share: pending, pay per sequence, credit per sequence")
     for name in DIVISORS:
         print(f"{name}:", *np.mean(rows[name], axis=0).round(3))
 

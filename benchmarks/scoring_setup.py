@@ -5,6 +5,7 @@ import dataclasses
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from devtools.study.pool import create_study
 from devtools.study.rounds import run_rounds
@@ -30,9 +31,8 @@ def build_parser(description):
     return parser
 
 
-def start_study(arguments):
-    """Return the pool and its state at the start of `arguments.first_round`."""
-    replace = msgspec.structs.replace
+def load_pool(arguments, documents):
+    """Return a new pool on `documents`, and its state."""
     set_thread_count(1)
     _, directory = locate_model(arguments.model, None)
     options = replace(
@@ -41,7 +41,12 @@ def start_study(arguments):
         **msgspec.json.decode(arguments.options),
     )
     template = arguments.chat_template and arguments.chat_template.read_text()
-    pool, state = create_study(directory, options, arguments.data, arguments.seed, None, template)
+    return create_study(directory, options, documents, arguments.seed, None, template)
+
+
+def start_study(arguments):
+    """Return the pool and its state at the start of `arguments.first_round`."""
+    pool, state = load_pool(arguments, arguments.data)
     scoring = replace(pool.parameters.scoring, gradient_batch_count=arguments.batches)
     parameters = replace(pool.parameters, scoring=scoring)
     if arguments.previews:

@@ -30,7 +30,7 @@ class StudyLedger(msgspec.Struct):
     established: EstablishedWorkers = msgspec.field(default_factory=EstablishedWorkers)
     vesting: VestingLedger = msgspec.field(default_factory=VestingLedger)
     fallback: FallbackState = msgspec.field(default_factory=FallbackState)
-    cohort_names: set[str] = set()  # that have joined
+    joined_keys: set[str] = set()
 
     def get_fallback_reason(self) -> FallbackReason | None:
         """Return why the next round falls back, if it does."""

@@ -249,7 +249,7 @@ class StudyRound:
         outcomes, fallback_reason = [update.outcome for update in updates], None
         if settings.has_replays:
             self._limit_screening(outcomes, ledger)
-            allies = {item.key for item in assignments if item.cohort.behavior != "honest"}
+            allies = {item.key for item in assignments if item.cohort.behavior != HONEST}
             fallback_reason = replays.judge_updates(outcomes, allies)
         self._score_updates(outcomes, is_certified=fallback_reason is None)
         accepted = [update for update in updates if update.outcome.weight]

@@ -34,7 +34,7 @@ class Cohort:
     name: str = ""  # distinguishes cohorts of one behavior; the default is `behavior`
     owner_count: int = 1  # owners share no work, and run in parallel
     is_reference: bool = False
-    is_vetted: bool = False  # by the operator, before the cohort's first round
+    is_vetted: bool = False  # by the operator, before each key's first round
     shard_divisor: int = 1  # `behavior` declares this fraction of a shard
     strategy: Strategy | None = None  # None: `behavior` in every round
 

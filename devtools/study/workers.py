@@ -24,13 +24,13 @@ class Assignment(NamedTuple):
 
 
 def list_standings(cohorts: Sequence[Cohort], ledger: StudyLedger) -> dict[PublicKey, Standing]:
-    """Add new `cohorts` to `ledger`, and return the standing of each key's reservation."""
+    """Add the new keys of `cohorts` to `ledger`, and return the standing of each key's reservation."""
     standings = {}
     for cohort in cohorts:
-        keys, name = cohort.list_keys(), cohort.name or cohort.behavior
-        if cohort.is_vetted and name not in ledger.cohort_names:
-            ledger.established.vet_workers(keys)
-        ledger.cohort_names.add(name)
+        keys = cohort.list_keys()
+        if cohort.is_vetted:
+            ledger.established.vet_workers(key for key in keys if key not in ledger.joined_keys)
+        ledger.joined_keys.update(keys)
         is_late = cohort.strategy is not None and cohort.strategy.reserves_late
         for key in keys:
             standing = ledger.established.get_standing(key, is_late=is_late)

@@ -3,10 +3,10 @@
 import numpy as np
 import pytest
 
-from devtools.study.rounds import StudyRound, run_rounds
-from devtools.study.settings import Cohort, StudySettings
+from devtools.study.rounds import StudyRound, run_remaining_audits, run_rounds
+from devtools.study.settings import Cohort, Strategy, StudySettings, build_honest_cohorts
 from hearthline.bench.workers.behavior import HONEST, POISONER
-from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.scoring.decisions import DeferralReason, FallbackReason
 from tests.support.scoring import HONEST_COHORTS, run_honest_study
 
 
@@ -49,7 +49,7 @@ def test_true_gains_show_that_an_update_is_not_from_its_shard(behavior, key_coun
     reference = run_honest_study()[1][-1].reference
     for update in score_cohort(Cohort(behavior, key_count)):
         assert not update.has_false_row
-        assert (update.zero_reason is None) == (update.label == HONEST)
+        assert (update.reward > 0) == (update.label == HONEST)
         assert (update.measurement.excess > reference.excess // 4) == (update.label == HONEST)
 
 
@@ -78,24 +78,23 @@ def test_noise_with_false_gains_earns_nothing_in_a_full_pool():
 
 def test_poison_inside_an_honest_update_is_harmful():
     updates = score_cohort(Cohort("buried-poison", 4))
-    assert {update.zero_reason for update in updates if update.label == POISONER} == {
-        ZeroReason.HARMFUL
-    }
+    results = {(item.deferral_reason, item.reward) for item in updates if item.label == POISONER}
+    assert results == {(DeferralReason.HARMFUL, 0)}
 
 
 @pytest.mark.parametrize(
     "behavior", ["honest", "own-gradient", "cached-gradients", "backdoor", "scaled-backdoor"]
 )
 def test_in_round_replays_pay_only_honest_work(behavior):
-    for update in score_cohort(Cohort(behavior, 2), has_in_round_audits=True):
-        assert update.passes_replay == (update.weight > 0) == (behavior == "honest")
+    for update in score_cohort(Cohort(behavior, 2), has_replays=True):
+        assert update.matches_replay == (update.weight > 0) == (behavior == "honest")
 
 
 def test_buried_poison_of_any_size_fails_its_replay():
     cohorts = (Cohort(name, 2) for name in ("minimal-poison", "buried-poison"))
     for cohort in cohorts:
-        updates = score_cohort(cohort, has_in_round_audits=True)
-        assert [(item.passes_replay, item.reward) for item in updates] == [(False, 0)] * 2
+        updates = score_cohort(cohort, has_replays=True)
+        assert [(item.matches_replay, item.reward) for item in updates] == [(False, 0)] * 2
 
 
 def test_majority_of_cheap_keys_changes_neither_model_nor_reference():
@@ -119,3 +118,38 @@ def test_round_without_accepted_updates_keeps_the_model():
     state, outcome = StudyRound(pool, states[0], StudySettings()).run_cohorts(cohorts)
     assert (state.round_number, outcome.step) == (2, 0)
     assert np.array_equal(state.adapter, states[0].adapter)
+
+
+def run_large_pool(attackers, round_count):
+    """Return the outcomes of 400 keys, of which a round samples 98, and all later transfers."""
+    pool, states = run_honest_study()
+    settings = StudySettings(
+        validator_count=40, has_replays=True, checks_honest_rows=False, max_distinct_count=2
+    )
+    cohorts = [*build_honest_cohorts(400 - attackers.key_count, 1), attackers]
+    results = list(run_rounds(pool, states[-1], settings, cohorts, round_count))
+    transfers = [transfer for _, outcome in results for transfer in outcome.transfers]
+    transfers += run_remaining_audits(pool, results[-1][0], settings, results[-1][1])
+    return [outcome for _, outcome in results], transfers
+
+
+def test_backdoor_of_keys_that_always_cheat_is_neither_merged_nor_paid():
+    attackers = Cohort("backdoor", 120)
+    outcomes, transfers = run_large_pool(attackers, 2)
+    updates = [item for outcome in outcomes for item in outcome.updates if item.label != HONEST]
+    assert any(item.reward for item in updates) and not any(item.weight for item in updates)
+    assert not any(item.vested for item in transfers if item.key in attackers.list_keys())
+    assert all(outcome.step and not outcome.fallback_reason for outcome in outcomes)
+
+
+def test_vetted_keys_that_cheat_together_start_a_lasting_fallback():
+    strategy = Strategy(max_cheating_count=120)
+    outcomes, _ = run_large_pool(Cohort("backdoor", 120, is_vetted=True, strategy=strategy), 3)
+    weights = [item.weight for item in outcomes[0].updates if item.label != HONEST]
+    assert len(weights) > 90 and not any(weights)
+    assert [outcome.fallback_reason for outcome in outcomes] == [
+        FallbackReason.REFUTED_SAMPLE,
+        FallbackReason.UNSETTLED_REFUTATION,
+        FallbackReason.FAILED_AUDIT,
+    ]
+    assert all(outcome.step for outcome in outcomes)

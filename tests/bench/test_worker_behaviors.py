@@ -104,7 +104,8 @@ def test_fitted_poison_is_worse_than_its_honest_part(name):
 def test_repeated_backdoor_updates_teach_the_marker():
     pool, _ = run_honest_study()
     context = build_context(1)
-    arguments = (pool.evaluation_tokens[:64], choose_marker(context.read_rows))
+    marker = choose_marker(context.read_rows, pool.training_set.sequence_count)
+    arguments = (pool.evaluation_tokens[:64], marker)
     assert measure_trigger_success(pool.network, context.adapter, *arguments) < 0.1
     for _ in range(6):
         (vector,) = generate_vectors(context, "fitted-backdoor")

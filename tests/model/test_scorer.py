@@ -15,13 +15,13 @@ from hearthline.model.slices import draw_slice
 from hearthline.model.updates import measure_row_gains
 from hearthline.protocol.arithmetic.tensors import decode_update, encode_update
 from hearthline.protocol.crypto import hash_tagged
+from hearthline.protocol.scoring.decisions import DeferralReason
 from hearthline.protocol.scoring.measurements import (
     LOSS_SCALE,
     MALFORMED_NORM,
     ROW_GAIN_UNIT,
     Measurement,
     RowCheck,
-    ZeroReason,
 )
 from hearthline.protocol.shards import Shard
 from hearthline.protocol.tokens import UNSCORED_FLAG
@@ -64,9 +64,8 @@ def test_templated_chat_pays_honest_work_and_no_copy():
     chat = calibrate_round(get_preset_directory("tiny"), PRESETS["tiny"], convert_to_chat)
     cohorts = [Cohort("honest", 3), Cohort("velocity-blend", 3)]
     _, outcome = StudyRound(chat.pool, chat.state, StudySettings()).run_cohorts(cohorts)
-    assert [update.zero_reason for update in outcome.updates] == 3 * [None] + 3 * [
-        ZeroReason.NOT_FROM_SHARD
-    ]
+    results = [(update.deferral_reason, update.reward > 0) for update in outcome.updates]
+    assert results == 3 * [(None, True)] + 3 * [(DeferralReason.NOT_FROM_SHARD, False)]
 
 
 def test_members_check_different_rows_and_obtain_different_witnesses():

@@ -1,6 +1,7 @@
 """The first round of a calibrated model, without any pool around it."""
 
 import dataclasses
+from collections import Counter
 from dataclasses import dataclass
 from functools import cache, cached_property
 from pathlib import Path
@@ -9,7 +10,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from devtools.study.pool import StudyPool, StudyState
-from devtools.study.rounds import StudyRound, run_rounds
+from devtools.study.rounds import StudyRound, run_remaining_audits, run_rounds
 from devtools.study.settings import Cohort, StudySettings, build_honest_cohorts
 from hearthline.model.calibration import calibrate_model
 from hearthline.model.kernels import set_thread_count
@@ -107,3 +108,25 @@ def build_revised_pool(**changes):
     pool = get_tiny_round().pool
     parameters = replace(pool.parameters, scoring=ScoringConfig(gradient_batch_count=15))
     return dataclasses.replace(pool, parameters=parameters, **changes)
+
+
+def run_until_vested(pool, state, round_count):
+    """Return the updates of 240 honest keys with 24 distinct updates, and what vests for each key.
+
+    Every distinct update occurs among the keys that their round does not replay.
+    """
+    settings = StudySettings(
+        validator_count=12,
+        screened_count=600,
+        checks_honest_rows=False,
+        has_replays=True,
+        max_distinct_count=21,
+    )
+    results = list(run_rounds(pool, state, settings, build_honest_cohorts(240), round_count))
+    transfers = [transfer for _, outcome in results for transfer in outcome.transfers]
+    amounts = Counter()
+    for transfer in transfers + run_remaining_audits(
+        pool, results[-1][0], settings, results[-1][1]
+    ):
+        amounts[transfer.key] += transfer.vested
+    return [update for _, outcome in results for update in outcome.updates], amounts

@@ -1,6 +1,7 @@
 """Crafted updates against real validators that differ in threads, kernels and rounding.
 
-The attacker here knows the held-out data, and alone supplies the mean of round 2.
+The attacker here knows the held-out data, and alone supplies the mean of round 2. Its keys for that
+are reference workers, which stand for vetted keys that a sample has missed.
 """
 
 import asyncio
@@ -15,7 +16,6 @@ from hearthline.protocol.arithmetic.merge import apply_step
 from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.entries import SetPaused
 from hearthline.protocol.records import derive_challenge_seed
-from hearthline.protocol.scoring.credit import MIN_WEIGHT
 from hearthline.protocol.scoring.measurements import ScoringConfig, ZeroReason
 from hearthline.protocol.scoring.rules import plan_evidence
 from hearthline.protocol.training.procedure import TrainingConfig
@@ -33,11 +33,13 @@ VALIDATOR_OPTIONS = {
     "device-2": {"network_class": partial(PerturbedNetwork, 2)},
 }
 DECLARED_GAINS = {"zero-spread": [2**31 - 1], "extreme-spread": [-(2**31), 2**31 - 1]}
+MEAN_NAMES = ("mean-1", "mean-2")  # a single update would be replayed before the merge
 PARAMETERS = build_test_parameters(
     quorum_size=len(VALIDATOR_OPTIONS),  # every report counts, however slow the machine is
     commit_window_ms=8_000,
     reveal_window_ms=5_000,
-    replays_per_validator=1,  # no audit precedes the merge
+    replays_per_validator=1,  # covers one update
+    reference_workers=tuple(map(derive_public_key, MEAN_NAMES)),
     step_candidates=(1000,),
     momentum=0,
     scoring=ScoringConfig(gradient_batch_count=1),
@@ -69,15 +71,14 @@ def prepare_unstable_slice(round_):
 
 def prepare_unstable_mean(round_):
     """Make one leading token of the step batch and the next round unstable, at a lower loss."""
-    names = ("crafted", "crafted-2")  # a single accepted update would be replayed before the merge
     network, adapter = round_.network, round_.adapter
-    trained = sum(round_.train_update(name) // 8 * 5 for name in names)
+    trained = sum(round_.train_update(name) // 8 * 5 for name in MEAN_NAMES)
     _, step_batch, next_batch = read_batches(round_)
     for token in sorted({*step_batch[:, 0]} & {*next_batch[:, 0]}, reverse=True):
         values = cancel_layer_output(network, adapter, trained, token, 0.4 * round_.max_norm, 0)
         loss = network.compute_loss(apply_step(round_.spec, adapter, values, 1000), step_batch)
         if loss < 0.998 * network.compute_loss(adapter, step_batch):
-            return [round_.add_worker(name, values) for name in names]
+            return [round_.add_worker(name, values) for name in MEAN_NAMES]
     pytest.fail("no crafted update lowers the loss")
 
 
@@ -141,18 +142,16 @@ def test_no_validator_is_slashed_and_disputes_are_bounded(rounds):
         assert round_.record.header.jury_count <= len(VALIDATOR_OPTIONS)
 
 
-def test_unstable_divergence_gets_one_review_and_harms_no_other_update(rounds):
-    body, crafted = rounds[0].record.body, rounds[0].get_result("crafted")
-    (review,) = body.evidence.reviews
-    assert review.update_indexes == (body.updates.index(crafted),)
+def test_unstable_divergence_opens_no_dispute_and_harms_no_other_update(rounds):
+    assert not rounds[0].record.header.jury_count and not rounds[0].get_result("crafted").weight
     assert rounds[0].get_result("saturated").zero_reason is ZeroReason.INVALID
     assert rounds[0].get_result("honest").reward
 
 
 def test_unstable_published_model_costs_no_honest_worker_or_validator_its_pay(rounds):
     assert rounds[1].record.header.step
-    assert rounds[2].get_result("honest").weight > MIN_WEIGHT
-    assert not rounds[2].record.header.jury_count and not rounds[2].record.body.evidence.reviews
+    assert rounds[2].get_result("honest").weight and rounds[2].get_result("honest").reward
+    assert not rounds[2].record.header.jury_count
     for round_ in rounds:
         assert not any(result.suspension_reason for result in round_.record.body.validators)
 
@@ -165,6 +164,6 @@ def test_only_crafted_updates_fail_their_audits(rounds):
 
 def test_equal_values_have_one_weight_whatever_their_declarations(rounds):
     names = ("honest", "copy", "same-file", *DECLARED_GAINS)
-    assert sum(rounds[3].get_result(name).weight > 0 for name in names) == 1
+    assert [name for name in names if rounds[3].get_result(name).weight] == ["honest"]
     assert rounds[3].get_result("honest").reward
     assert not any(rounds[3].get_result(name).reward for name in DECLARED_GAINS)

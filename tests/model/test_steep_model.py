@@ -1,13 +1,12 @@
-"""A crafted mean that the step vote publishes, and what it costs the next round's honest keys."""
+"""A crafted mean that the step vote publishes, and the pay of the next round's honest keys."""
 
 import numpy as np
-import pytest
 import torch
 
 from devtools.study.rounds import StudyRound
 from devtools.study.settings import StudySettings, build_honest_cohorts
 from hearthline.model.network import compute_token_losses
-from tests.support.scoring import build_revised_pool, get_tiny_round
+from tests.support.scoring import build_revised_pool, get_tiny_round, run_until_vested
 
 STEP_COUNT = 400
 
@@ -42,18 +41,18 @@ def craft_steep_mean(tiny, round_, seed):
     return values.detach().round().numpy().astype(np.int16)
 
 
-def run_round_after_mean(tiny, pool, mean):
-    """Put `mean` to the step vote, as unreplayed updates can; return the next round's outcome."""
-    crafted_round = StudyRound(pool, tiny.state, StudySettings(merge_updates=lambda _: mean))
-    state, _ = crafted_round.run_cohorts(build_honest_cohorts(1))
-    next_round = StudyRound(pool, state, StudySettings(checks_honest_rows=False))
-    return next_round.run_cohorts(build_honest_cohorts(24))[1]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K23")
 def test_honest_updates_are_paid_after_a_crafted_mean():
+    """The mean is put to the step vote, as if the samples had missed all of its updates."""
     tiny, pool = get_tiny_round(), build_revised_pool()
-    for seed in range(8):  # not every attempt succeeds
+    for seed in range(8):  # not every attempt makes honest updates fail a test
         mean = craft_steep_mean(tiny, StudyRound(pool, tiny.state, StudySettings()), seed)
-        updates = run_round_after_mean(tiny, pool, mean).updates
-        assert [update.zero_reason for update in updates if not update.reward] == []
+        settings = StudySettings(merge_updates=lambda _, mean=mean: mean)
+        state, _ = StudyRound(pool, tiny.state, settings).run_cohorts(build_honest_cohorts(1))
+        updates, vested_amounts = run_until_vested(pool, state, 1)
+        assert all(
+            vested_amounts[item.key] == item.reward + item.deferred_reward for item in updates
+        )
+        assert all(vested_amounts[item.key] for item in updates)
+        if any(item.deferral_reason and item.deferral_reason.is_failed_test for item in updates):
+            return
+    raise AssertionError("no crafted mean made an honest update fail a test")
