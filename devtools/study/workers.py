@@ -24,7 +24,7 @@ class Assignment(NamedTuple):
 
 
 def list_standings(cohorts: Sequence[Cohort], ledger: StudyLedger) -> dict[PublicKey, Standing]:
-    """Add the new keys of `cohorts` to `ledger`, and return the standing of each key's reservation."""
+    """Add the new keys of `cohorts` to `ledger`, and return the standing of each key."""
     standings = {}
     for cohort in cohorts:
         keys = cohort.list_keys()
