@@ -151,7 +151,6 @@ class AuditRunner:
         threads, trainer = self._context.threads, await self._get_trainer(inputs)
         store = self._checkpoints if opening.round_number == self._round_number else None
         checkpoint = await store.find_checkpoint(shard) if store else None
-        sizes = (opening.procedure.shard_sequence_count, opening.procedure.training_batch_size)
 
         def train_part(end: int, start: Checkpoint | None) -> Coroutine[Any, Any, Checkpoint]:
             return threads.run_replay(
@@ -159,7 +158,7 @@ class AuditRunner:
             )
 
         start_count = checkpoint.sequence_count if checkpoint else 0
-        for end in list_part_ends(start_count, len(tokens), *sizes):
+        for end in list_part_ends(start_count, len(tokens), opening):
             await self._lock.acquire(rank)
             checkpoint = await train_part(end, checkpoint)
             if store and rank[0] == ReplayPriority.ANNOUNCED and end < len(tokens):

@@ -91,7 +91,8 @@ function renderEvaluations(tree, model) {
     .map((tokenCount) => tokenCount / (model.batch_sequence_count * model.sequence_length))
     .sort((first, second) => second - first);
   const highest = counts[0].toFixed(1);
-  setContent("evaluations-note", `Round ${tree.round_number} · self-reported · highest ${highest}`);
+  const summary = `self-reported, shown after the reveals · highest ${highest}`;
+  setContent("evaluations-note", `Round ${tree.round_number} · ${summary}`);
   // One validator that reports a huge count must not flatten every other bar.
   const limit = MAX_PER_MEDIAN * Math.max(8, counts[counts.length >> 1]);
   setContent("evaluations", createBarChart(counts.map((count) => Math.min(count, limit)), {

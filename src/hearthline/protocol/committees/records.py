@@ -178,5 +178,5 @@ class TreeView(msgspec.Struct, frozen=True):
     leaves: list[LeafView]
     sums: list[list[bool]]  # per level, whether each sum is done
     juries: list[DisputeRecord]
-    token_counts: list[int]  # sorted, since the order would hint at assignments
+    token_counts: list[int]  # sorted, and 0 until the seal, since they hint at assignments
     reveals_per_second: list[int] = []

@@ -58,6 +58,7 @@ class TaskRegistry:
         self.offline: set[int] = set()  # `unresponsive` too, but without having had a grace period
         self.open_tasks: dict[int, OpenTask] = {}
         self.closed_ms: dict[OpenTask, int] = {}
+        self.closed_assignees: dict[int, tuple[int, ...]] = {}  # by task ID
         # Time since the round opened, without log outages, during which nobody can answer.
         self.clock_ms = 0
         self.last_answer_ms = 0
@@ -111,7 +112,8 @@ class TaskRegistry:
         """Return why `message` does not answer an open task, if it does not."""
         task_id = message.body.task_id
         validator, task = self.indexes.get(message.key), self.open_tasks.get(task_id)
-        if task is None and task_id < self.task_count:
+        # Only an assignee learns that a task has closed: the time shows a sampled shard's length.
+        if validator in self.closed_assignees.get(task_id, ()):
             return Refusal(ErrorCode.TASK_CLOSED, f"task {task_id} is closed")
         if task is None or validator is None or validator not in task.assigned_ms:
             return Refusal(ErrorCode.NOT_ASSIGNED, f"task {task_id} is not assigned to this key")
@@ -187,6 +189,7 @@ class OpenTask(ABC):
         """Stop accepting answers, and tell the assignees that have not answered."""
         if self.registry.open_tasks.pop(self.task_id, None) is not None:
             self.registry.closed_ms[self] = self.registry.clock_ms
+            self.registry.closed_assignees[self.task_id] = tuple(self.assigned_ms)
             unanswered = self.assigned_ms.keys() - self.answered_ms.keys()
             self.registry.publish_event(unanswered, TaskClosed(self.task_id))
 

@@ -152,11 +152,15 @@ class RoundReplays:
         if self.are_awaited:
             self._sample_auditors = {}
             self._budget.total_count = len(shards) * len(registry.keys)  # to replace any auditor
+        # In commit order, consecutive task IDs would show that no key between them is sampled.
+        sampled = {item.worker: item for item in shards if item.worker in self._sample_auditors}
+        for key, auditors in self._sample_auditors.items():
+            if key in sampled:
+                self._tasks[key] = Sample(registry, sampled[key], auditors)
         for shard, standing in zip(shards, standings, strict=True):
-            key = shard.worker
-            if key in self._sample_auditors:
-                self._tasks[key] = Sample(registry, shard, self._sample_auditors[key])
-            elif self.are_awaited or key in self._vote_starts:
+            if (key := shard.worker) in sampled:
+                continue
+            if self.are_awaited or key in self._vote_starts:
                 start = self._vote_starts.get(key) or self._draw_vote(key)
                 self._tasks[key] = vote = Audit(registry, self._budget, shard, None, start)
                 self._open_votes.append(vote)

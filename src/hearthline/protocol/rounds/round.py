@@ -265,10 +265,10 @@ class Round:
         return self.windows.describe_drain(self._pool.time_ms)
 
     def build_tree_view(self) -> TreeView:
-        """Return the public progress of the task tree."""
-        return replace(
-            self.committees.build_tree_view(), reveals_per_second=self.reveals_per_second
-        )
+        """Return the public progress. Before the seal, token counts would identify samples."""
+        view = self.committees.build_tree_view()
+        counts = view.token_counts if self.submissions.is_sealed else [0] * len(view.token_counts)
+        return replace(view, token_counts=counts, reveals_per_second=self.reveals_per_second)
 
     def _find_stored_model(self) -> ModelEntry | None:
         recipe = self.recipe

@@ -1,0 +1,71 @@
+"""An attacker that learns the sample before its reveals could withhold just the sampled updates."""
+
+import itertools
+
+from msgspec.structs import replace
+
+from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.entries import ReportEntry
+from hearthline.protocol.committees.samples import Sample
+from hearthline.protocol.errors import ErrorCode
+from hearthline.protocol.records import Phase
+from tests.support.certification import WORKERS, CertifyingPool
+from tests.support.committees import (
+    get_answered_task,
+    hold_replays,
+    list_events,
+    release_entries,
+    run_until,
+)
+
+
+def test_task_ids_do_not_show_which_commitments_are_not_sampled():
+    """In commit order, two consecutive task IDs would clear all commitments between them."""
+    pool, cleared_keys = CertifyingPool(), set()
+    sampled_keys, _ = pool.reserve_and_split()
+    pool.submit_updates(WORKERS)
+    colluders = pool.validator_keys[:2]
+    events = (task for key, task in list_events(pool, tasks.AuditTask) if key in colluders)
+    indexes = {task.task_id: WORKERS.index(task.shard.worker) for task in events}
+    for first_id, second_id in itertools.pairwise(sorted(indexes)):
+        if second_id == first_id + 1:
+            start, end = sorted((indexes[first_id], indexes[second_id]))
+            cleared_keys.update(WORKERS[start + 1 : end])
+    sampled_share = len(cleared_keys.intersection(sampled_keys)) / len(cleared_keys)
+    assert sampled_share > len(sampled_keys) / len(WORKERS) / 2
+
+
+def hold_sample_reports(pool):
+    """Open a round, and return the reports on its samples, which are not logged yet."""
+    sampled_keys, _ = pool.reserve_and_split()
+    held = hold_replays(pool)
+    pool.submit_updates(WORKERS)
+    run_until(pool, lambda: len(held) == 2 * len(sampled_keys))
+    assert all(isinstance(get_answered_task(pool, entry), Sample) for entry in held)
+    return held
+
+
+def test_refusal_does_not_show_when_a_sample_of_other_auditors_closes():
+    """The sample of a partial shard closes later than the others, by a time that its key sets."""
+    pool = CertifyingPool(commit_window_ms=60_000)
+    held = hold_sample_reports(pool)
+    sample = get_answered_task(pool, held[0])
+    outsiders = set(pool.validator_keys).difference(pool.list_auditors(sample.shard.worker))
+    probe, committees = replace(held[0].message, key=min(outsiders)), pool.machine.committees
+    refusal = committees.check_answer(probe)
+    release_entries(pool, held)
+    run_until(pool, lambda: not sample.is_open)
+    assert committees.check_answer(probe) == refusal
+    assert committees.check_answer(held[0].message).code is ErrorCode.TASK_CLOSED
+
+
+def test_token_counts_are_hidden_until_the_seal():
+    """An auditor's count includes the end of a partial shard, whose length identifies its key."""
+    pool = CertifyingPool(commit_window_ms=60_000)
+    message = hold_sample_reports(pool)[0].message
+    report = replace(message, body=replace(message.body, token_count=10**9))
+    release_entries(pool, [ReportEntry(report)])
+    while pool.machine.get_status().phase is Phase.REVEAL:
+        assert set(pool.machine.get_tree_view().token_counts) == {0}
+        pool.run_batch()
+    assert max(pool.machine.get_tree_view().token_counts) == 10**9
