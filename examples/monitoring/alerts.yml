@@ -67,11 +67,17 @@ groups:
         annotations:
           summary: "No round opens, for example for lack of validators. `hearthline status` names the cause."
       - alert: HearthlineFewUpdatesAccepted
-        expr: max(hearthline_final_round_accepted_updates / hearthline_final_round_reveals) < 0.5
+        expr: max(hearthline_final_round_paid_updates / hearthline_final_round_reveals) < 0.5
         for: 30m
         labels: {severity: warning}
         annotations:
-          summary: "Only {{ $value | humanizePercentage }} of the reveals are accepted. The dashboard shows the reasons."
+          summary: "Only {{ $value | humanizePercentage }} of the reveals earn a reward. The dashboard shows the reasons."
+      - alert: HearthlineRoundsFallBack
+        expr: max(hearthline_final_round_fallback{reason="too_few_confirmed"}) == 1
+        for: 20m
+        labels: {severity: warning}
+        annotations:
+          summary: "Validators confirm too few samples, so rounds merge few updates. Lower shard_sequence_count, raise commit_window_ms, or add validators."
       - alert: HearthlineMostAuditsFail
         expr: min(hearthline_final_round_failed_audits - hearthline_final_round_passed_audits) > 0
         for: 20m

@@ -15,7 +15,8 @@ tests:
       - {series: 'hearthline_stopped', values: 0x60}
       - {series: 'hearthline_paused', values: 1x60}
       - {series: 'hearthline_phase{phase="final"}', values: 1x60}
-      - {series: 'hearthline_final_round_accepted_updates', values: 0x60}
+      - {series: 'hearthline_final_round_paid_updates', values: 0x60}
+      - {series: 'hearthline_final_round_fallback{reason="too_few_confirmed"}', values: 0x60}
       - {series: 'hearthline_final_round_reveals', values: 0x60}
       - {series: 'hearthline_final_round_failed_audits', values: 1x60}
       - {series: 'hearthline_final_round_passed_audits', values: 5x60}
@@ -39,14 +40,15 @@ tests:
       - {series: 'hearthline_stopped', values: 0x60}
       - {series: 'hearthline_paused', values: 0x60}
       - {series: 'hearthline_phase{phase="final"}', values: 1x60}
-      - {series: 'hearthline_final_round_accepted_updates', values: 1x60}
+      - {series: 'hearthline_final_round_paid_updates', values: 1x60}
+      - {series: 'hearthline_final_round_fallback{reason="too_few_confirmed"}', values: 1x60}
       - {series: 'hearthline_final_round_reveals', values: 9x60}
       - {series: 'hearthline_final_round_failed_audits', values: 5x60}
       - {series: 'hearthline_final_round_passed_audits', values: 1x60}
     promql_expr_test:
       - expr: count(ALERTS{alertstate="firing"})
         eval_time: 1h
-        exp_samples: [{labels: '{}', value: 12}]
+        exp_samples: [{labels: '{}', value: 13}]
   - name: a stopped pool raises only HearthlineTrainingStopped
     interval: 1m
     input_series:

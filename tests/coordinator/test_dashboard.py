@@ -118,12 +118,11 @@ async def test_lookup_shows_results_and_keeps_an_address_as_text(cluster, page):
     await cluster.change_parameters(payout_address_pattern=".*")
     address = sign_message(derive_key("worker"), cluster.pool.pool_id, PayoutAddress(markup, 1))
     await cluster.client.submit_payout_address(address)
-    paid, unpaid = (
-        select(record.body.updates, key=lambda item: item.reward) for select in (max, min)
-    )
+    paid = max(record.body.updates, key=lambda item: item.reward)
+    unpaid = next(item for item in record.body.updates if item.deferral_reason == "no_gain")
     for key, expected in (
         (f" {paid.commit.key.upper()} ", f"{paid.reward:,}"),
-        (unpaid.commit.key, f"zero: {unpaid.zero_reason.replace('_', ' ')}"),
+        (unpaid.commit.key, "Pay is deferred: The update raises the loss"),
         (get_public_key(cluster.validator_keys[0]), "As a validator"),
         ("f" * 64, "Unknown key"),
         (f"{paid.commit.key[:8]}…", paid.commit.key),
@@ -162,7 +161,8 @@ async def test_round_page_explains_zeros_and_a_dispute_on_a_narrow_screen(
 
     run_validator = functools.partial(synthetic_pool.run_scripted_validator, send=send_answer)
     monkeypatch.setattr(synthetic_pool, "run_scripted_validator", run_validator)
-    await cluster.change_parameters(quorum_size=3, grace_ms=60_000)
+    training = replace((await cluster.client.get_parameters()).training, mode="open")  # has zeros
+    await cluster.change_parameters(quorum_size=3, grace_ms=60_000, training=training)
     number = (await cluster.run_round(130)).round_number
     await page.set_viewport_size({"width": 390, "height": 700})
     await page.locator(f"#rounds a[href='#round/{number}']").click()
@@ -194,10 +194,10 @@ async def test_round_page_explains_zeros_and_a_dispute_on_a_narrow_screen(
 async def test_account_follows_new_rounds_and_the_fragment_and_has_all_history(cluster, page):
     await cluster.change_parameters(scoring=ScoringConfig(gradient_batch_count=1))
     first = await cluster.run_round(20, "copy")  # too many for audits within the round
-    keys, detail = (
-        [get_public_key(derive_key("worker", index)) for index in range(2)],
-        page.locator("#detail"),
-    )
+    updates = (await cluster.client.get_record(first.round_number)).body.updates
+    paid_keys = {item.commit.key for item in updates if item.reward}
+    all_keys = [get_public_key(derive_key("worker", index)) for index in range(20)]
+    keys, detail = [key for key in all_keys if key in paid_keys][:2], page.locator("#detail")
     for key in reversed(keys):
         await page.evaluate("key => { location.hash = key; }", key)
         await expect(detail).to_contain_text(key[:16])
@@ -213,7 +213,7 @@ async def test_account_follows_new_rounds_and_the_fragment_and_has_all_history(c
     ).to_have_text([keys[0], str(first.round_number), f"{account.forfeited:,}"])
     await page.go_back()
     for _ in range(25):
-        header = await cluster.run_round(1)
+        header = await cluster.run_round(all_keys.index(keys[0]) + 1)
     await expect(detail).to_contain_text(f"Balance after round {header.round_number}")
     await expect(detail).not_to_contain_text("audit failed")
     await page.get_by_role("link", name="Older").click()

@@ -15,6 +15,7 @@ from hearthline.protocol.ledger.accounts import Account, LedgerEntry
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.messages import HeaderStatement, PayoutAddress
 from hearthline.protocol.records import WorkerStatement, compute_header_digest
+from hearthline.protocol.scoring.decisions import Standing
 from hearthline.worker.connection import check_statement
 from hearthline.worker.earnings import EarningsTracker, describe_account
 
@@ -35,6 +36,10 @@ ACCOUNT = Account(
 )
 
 
+def build_result(reward=0, deferred_reward=0, standing=Standing.UNVETTED):
+    return SimpleNamespace(reward=reward, deferred_reward=deferred_reward, standing=standing)
+
+
 @pytest.fixture
 def coordinator(caplog):
     caplog.set_level(logging.INFO)
@@ -46,7 +51,7 @@ async def test_statements_update_the_totals_once_and_without_a_request(coordinat
     passed = Transfer(KEY, 12, 0, TransferReason.AUDIT_PASSED, 3)
     failed = Transfer(KEY, 0, 22, TransferReason.AUDIT_FAILED, 4)
     for number, transfer in [(5, passed), (5, passed), (6, failed)]:
-        statement = WorkerStatement(STATUS, result=SimpleNamespace(reward=7), transfers=(transfer,))
+        statement = WorkerStatement(STATUS, result=build_result(reward=7), transfers=(transfer,))
         await tracker.follow_statement(number, statement)
     assert describe_account(tracker.account) == "balance 22 (pending 0, vested 22, forfeited 22)"
     assert caplog.messages == [
@@ -121,3 +126,29 @@ async def test_failed_audit_without_pending_pay_is_an_error(coordinator, caplog)
     await tracker.follow_statement(5, WorkerStatement(STATUS, transfers=transfers))
     assert [record.levelno for record in caplog.records] == [logging.ERROR]
     assert "round 5: forfeited 0, because" in caplog.text
+
+
+async def test_deferred_pay_enters_the_balance_only_when_it_is_released(coordinator, caplog):
+    tracker = EarningsTracker(coordinator, ACCOUNT, STATUS)
+    released = Transfer(KEY, 4, 0, TransferReason.AUDIT_PASSED, 5, released=8)
+    failed = Transfer(KEY, 0, 24, TransferReason.AUDIT_FAILED, 6)
+    for number, result, transfers, expected in [
+        (5, build_result(0, 8), (), (30, 20, 8, False)),
+        (6, build_result(0, 3, Standing.ELIGIBLE), (released,), (38, 24, 3, True)),
+        (7, build_result(0, 3, Standing.ELIGIBLE), (failed,), (14, 0, 0, False)),
+    ]:
+        statement = WorkerStatement(STATUS, result=result, transfers=transfers)
+        await tracker.follow_statement(number, statement)
+        account = tracker.account
+        assert (account.balance, account.pending, account.deferred, account.is_vetted) == expected
+    assert "round 6: released 8 of deferred pay, of which 4 vested" in caplog.text
+    coordinator.get_account.assert_not_called()
+
+
+async def test_expired_claim_leaves_the_totals(coordinator):
+    coordinator.get_account.return_value = replace(ACCOUNT, last_round=29)
+    tracker = EarningsTracker(coordinator, replace(ACCOUNT, deferred=8), STATUS)
+    for number in range(5, 60):
+        await tracker.follow_statement(number, WorkerStatement(STATUS))
+    assert tracker.account.deferred == 0
+    coordinator.get_account.assert_called_once()

@@ -1,42 +1,63 @@
-"""The limits that a worker logs beside a zero."""
+"""The limits that a worker logs beside a zero, deferred pay or an update without weight."""
 
 from unittest.mock import AsyncMock, Mock
 
 import pytest
-from hearthline.protocol.scoring.baseline import compute_baseline
 from msgspec.structs import replace
 
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.scoring.credit import compute_min_excess
+from hearthline.protocol.records import UpdateResult
+from hearthline.protocol.scoring.credit import compute_min_excess, find_failed_test
+from hearthline.protocol.scoring.decisions import DeferralReason, FallbackReason, NoWeightReason
+from hearthline.protocol.scoring.explanations import explain_fallback
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ZeroReason
 from hearthline.worker.delivery import SubmissionSender
-from tests.protocol.test_scoring import PARAMETERS, RULES, SPEC, TYPICAL, build_opening
+from tests.protocol.test_scoring import RULES, TYPICAL
 
 
-def build_result(measurement, reason=None):
-    commit = Mock(body=Mock(sequence_count=64))
-    return Mock(measurement=measurement, zero_reason=reason, has_false_row=False, commit=commit)
+def build_result(measurement, **fields):
+    result = UpdateResult(
+        Mock(body=Mock(sequence_count=64)), None, None, measurement, False, (), None, 1, 0, 0
+    )
+    return replace(result, **fields)
 
 
-@pytest.mark.parametrize("reason", [ZeroReason.HARMFUL, ZeroReason.NOT_FROM_SHARD])
-async def test_logged_limit_follows_the_reference_updates(reason):
-    opening = build_opening(PARAMETERS)
-    rules = replace(RULES, min_excess=None)
-    reference = TYPICAL._replace(divergence=rules.max_divergence)
-    measurement = TYPICAL._replace(divergence=2 * rules.max_divergence, excess=0)
-    connection = Mock(coordinator=AsyncMock(), home=Mock(opening=opening))
-    connection.pool.genesis.model = SPEC
+async def explain_outcome(result, rules=RULES, fallback_reason=None):
+    connection = Mock(coordinator=AsyncMock())
     connection.coordinator.get_challenge.return_value.rules = rules
-    connection.coordinator.get_update_result.return_value = build_result(reference)
-    result = build_result(measurement, reason)
-    pending = Mock(round_number=opening.round_number, messages=Mock(commit=result.commit))
-    sender = SubmissionSender(connection, None, pending)
-    _, text = await sender._explain_result(Mock(), result, None)
+    sender = SubmissionSender(connection, None, Mock())
+    return await sender._explain_result(Mock(fallback_reason=fallback_reason), result, None)
 
-    baseline = compute_baseline(SPEC, opening, rules, [(reference, 64)])
-    minimum = compute_min_excess(replace(rules, min_excess=baseline.min_excess), measurement, 64)
-    limit = baseline.max_paid_divergence if reason is ZeroReason.HARMFUL else minimum
-    assert text.endswith(f" {limit / LOSS_SCALE:g}).")
+
+@pytest.mark.parametrize("is_deferred", [False, True])
+@pytest.mark.parametrize("name", ["harmful", "not_from_shard", "no_gain"])
+async def test_failed_test_is_logged_with_its_value_and_limit(name, is_deferred):
+    measurement, value, limit = {
+        "harmful": (TYPICAL._replace(divergence=10**10), 10**10, RULES.max_divergence),
+        "not_from_shard": (TYPICAL._replace(excess=-7), -7, compute_min_excess(RULES, TYPICAL, 64)),
+        "no_gain": (TYPICAL._replace(gain=-(10**9)), -(10**9), -RULES.gain_margin),
+    }[name]
+    assert find_failed_test(RULES, measurement, 64, False) == name
+    fields = {"deferral_reason": DeferralReason(name), "deferred_reward": 5}
+    fields = fields if is_deferred else {"zero_reason": ZeroReason(name)}
+    zero_reason, text = await explain_outcome(build_result(measurement, **fields))
+    assert zero_reason == (None if is_deferred else name)
+    assert f": {value / LOSS_SCALE:g} (" in text and f" {limit / LOSS_SCALE:g})." in text
+    assert ("Pay is deferred" in text) == is_deferred
+
+
+async def test_noise_is_explained_by_its_gain_on_the_shard():
+    rules, measurement = replace(RULES, min_excess=None), TYPICAL._replace(gain=1, excess=0)
+    reason = find_failed_test(rules, measurement, 64, False)
+    result = build_result(measurement, deferral_reason=reason, deferred_reward=5)
+    assert "Measured gain on the shard: 1e-09 (minimum" in (await explain_outcome(result, rules))[1]
+
+
+@pytest.mark.parametrize("reason", FallbackReason)
+async def test_update_without_weight_names_the_cause_of_the_fallback(reason):
+    result = build_result(TYPICAL, no_weight_reason=NoWeightReason.FALLBACK)
+    _, text = await explain_outcome(result, fallback_reason=reason)
+    assert "Not merged: " in text and text.endswith(explain_fallback(reason))
 
 
 @pytest.mark.parametrize("code", [ErrorCode.WRONG_ROUND, ErrorCode.COMMIT_LATE])

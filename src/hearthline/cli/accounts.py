@@ -1,7 +1,9 @@
 """Commands about one key: rewards, payout-address, statement and leave."""
 
+import itertools
+import operator
 from collections.abc import Awaitable, Callable
-from typing import TYPE_CHECKING, Annotated, TypeVar
+from typing import TYPE_CHECKING, Annotated, Any, TypeVar
 
 import typer
 
@@ -16,7 +18,7 @@ from hearthline.cli.options import (
     load_signing_key,
     resolve_public_key,
 )
-from hearthline.cli.output import print_fields, print_json, print_table
+from hearthline.cli.output import escape_text, print_fields, print_json, print_table
 from hearthline.timing import REQUEST_TIMEOUT_S
 
 if TYPE_CHECKING:
@@ -51,16 +53,20 @@ def describe_stake(stake: "Stake", minimum_stake: int = 0) -> str:
     return f"{stake.amount:,}, {state}, free from round {stake.release_round}"
 
 
-def _print_account(account: "Account", minimum_stake: int = 0) -> None:
-    from hearthline.client.accounts import REFUSED_ADDRESS_WARNING
+def _print_account(account: "Account", minimum_stake: int = 0, is_worker: bool = False) -> None:
+    from hearthline.client.accounts import REFUSED_ADDRESS_WARNING, describe_vetting
 
     print_fields(
         {
             "Key": account.key,
+            "Standing": describe_vetting(account) if is_worker else None,
             "Balance": f"{account.balance:,} after round {account.last_round}",
             "Pending": f"{account.pending:,}" + (", awaiting audits" if account.pending else ""),
             "Vested": f"{account.vested:,}, of which settlements have paid {account.paid:,}",
             "Forfeited": f"{account.forfeited:,}",
+            "Deferred": f"{account.deferred:,}, paid if its audits pass"
+            if account.deferred
+            else None,
             "Payout address": account.payout_address.address if account.payout_address else "none",
             "Not paid": REFUSED_ADDRESS_WARNING if account.is_address_refused else None,
             "Stake": account.stake and describe_stake(account.stake, minimum_stake),
@@ -79,24 +85,28 @@ def _print_worker_rounds(statement: "Statement[UpdateResult]") -> None:
             result.commit.body.sequence_count,
             result.measurement and f"{result.measurement.gain / LOSS_SCALE:.6f}",
             result.reward,
-            result.zero_reason or ("accepted" if result.reward else "no_payout"),
+            result.deferred_reward or None,
+            _describe_outcome(result),
         )
         if result
-        else (number, None, None, 0, _describe_absence(statement, number, "no commitment"))
+        else (number, None, None, 0, None, _describe_absence(statement, number, "no commitment"))
         for number, result in rounds.items()
     ]
-    print_table(["Round", "Sequences", "Score (nats)", "Reward", "Outcome"], rows)
+    print_table(["Round", "Sequences", "Score (nats)", "Reward", "Deferred", "Outcome"], rows)
     reasons = {result.zero_reason for result in rounds.values() if result}
     for reason in sorted(filter(None, reasons)):
         typer.echo(f"{reason}: {explain_zero(reason)}")
-    if any(row[-1] == "no_payout" for row in rows):
+    if any(str(row[-1]).startswith("no_payout") for row in rows):
         typer.echo("no_payout: The update was accepted, but its reward rounds to 0.")
+    for text, items in itertools.groupby(statement.explanations.items(), operator.itemgetter(1)):
+        typer.echo(f"Round {', '.join(str(number) for number, _ in items)}: {escape_text(text)}")
     transfer_rows = [
         (
             entry.round_number,
             transfer.vested,
             transfer.forfeited,
             transfer.refunded,
+            transfer.released,
             _TRANSFER_REASONS[transfer.reason].format(transfer.audited_round),
         )
         for entry in reversed(statement.account.entries)
@@ -104,7 +114,16 @@ def _print_worker_rounds(statement: "Statement[UpdateResult]") -> None:
         if entry.round_number in rounds or transfer.forfeited
     ]
     if transfer_rows:
-        print_table(["Round", "Vested", "Forfeited", "Refunded", "Reason"], transfer_rows)
+        columns = ["Round", "Vested", "Forfeited", "Refunded", "Released", "Reason"]
+        print_table(columns, transfer_rows)
+
+
+def _describe_outcome(result: "UpdateResult") -> str:
+    if result.zero_reason:
+        return result.zero_reason
+    pay = "accepted" if result.reward else "no_payout"
+    pay = f"deferred ({result.deferral_reason})" if result.deferral_reason else pay
+    return f"{pay}, not merged ({result.no_weight_reason})" if result.no_weight_reason else pay
 
 
 def _describe_absence(statement: "Statement[ResultT]", round_number: int, default: str) -> str:
@@ -145,18 +164,20 @@ def _build_statement_command(
         timeout_s: TimeoutOption = REQUEST_TIMEOUT_S,
         as_json: JsonOption = False,
     ) -> None:
-        from hearthline.client.accounts import fetch_statement
+        from hearthline.client.accounts import add_explanations, fetch_statement
 
         public_key = resolve_public_key(key, directory, role)
-        statement = query_pool(
-            url,
-            timeout_s,
-            lambda client: fetch_statement(client, public_key, round_count, select_query(client)),
-        )
+
+        async def fetch_rounds(client: "CoordinatorClient") -> "Statement[Any]":
+            statement: Statement[Any]
+            statement = await fetch_statement(client, public_key, round_count, select_query(client))
+            return await add_explanations(client, statement) if role == "worker" else statement
+
+        statement = query_pool(url, timeout_s, fetch_rounds)
         if as_json:
             print_json(statement)
             return
-        _print_account(statement.account, statement.minimum_stake)
+        _print_account(statement.account, statement.minimum_stake, role == "worker")
         print_rounds(statement)
 
     show_account.__doc__ = description
@@ -165,7 +186,7 @@ def _build_statement_command(
 
 show_rewards = _build_statement_command(
     "worker",
-    "Show a worker's balance and explain each zero.",
+    "Show a worker's balance and explain zeros, deferred pay and unmerged updates.",
     lambda client: client.get_update_result,
     _print_worker_rounds,
 )

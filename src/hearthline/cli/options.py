@@ -68,6 +68,19 @@ def parse_digest(text: str, option: str) -> str:
     return digest
 
 
+def read_key_file(path: Path, option: str) -> list[str]:
+    """Return the public keys in `path`, the value of `option`, in canonical form."""
+    try:
+        lines = path.read_text(encoding="utf-8-sig").splitlines()
+    except UnicodeError as error:
+        raise typer.BadParameter(f"{path} is not UTF-8 text", param_hint=option) from error
+    return [
+        parse_digest(text, f"{option}, line {number}")
+        for number, line in enumerate(lines, 1)
+        for text in re.findall(r'[^\s,;"]+', line)
+    ]
+
+
 def parse_pool_id(text: str | None) -> str | None:
     """Return the value of a `PoolIdOption` in canonical form."""
     return None if text is None else parse_digest(text, "--pool-id")

@@ -8,7 +8,7 @@ import typer
 from hearthline.cli import data_options
 from hearthline.cli.accounts import describe_stake
 from hearthline.cli.connections import change_config, run_as_operator
-from hearthline.cli.options import JsonOption, PoolArgument, parse_digest
+from hearthline.cli.options import JsonOption, PoolArgument, parse_digest, read_key_file
 from hearthline.cli.output import print_fields, print_json, print_note, print_result
 from hearthline.protocol.errors import HearthlineError
 
@@ -242,6 +242,38 @@ def confirm_restored_stakes(
     stakes = run_as_operator(pool_path, lambda connection, _: confirm_stakes(connection, keys))
     lines = (f"{key}: {describe_stake(stake)}" for key, stake in stakes.items())
     print_result(stakes, "\n".join(lines), as_json)
+
+
+@app.command("vet-workers")
+def vet_worker_keys(
+    pool_path: PoolArgument,
+    keys: Annotated[
+        list[str] | None, typer.Argument(metavar="KEY...", help="Workers' public keys.")
+    ] = None,
+    path: Annotated[
+        Path | None,
+        typer.Option(
+            "--file",
+            exists=True,
+            dir_okay=False,
+            help="A file of keys, separated by whitespace or commas.",
+        ),
+    ] = None,
+    as_json: JsonOption = False,
+) -> None:
+    """Let the updates of workers that you trust be merged before their first audit.
+
+    They are sampled and audited like all others, and a failed audit ends their standing.
+    """
+    from hearthline.operations.administration import vet_workers
+
+    all_keys = [parse_digest(key, "KEY") for key in keys or ()]
+    all_keys += read_key_file(path, "--file") if path else ()
+    if not (unique_keys := list(dict.fromkeys(all_keys))):
+        raise typer.BadParameter("give at least one KEY, or a --file that has one")
+    run_as_operator(pool_path, lambda connection, _: vet_workers(connection, unique_keys))
+    text = f"{len(unique_keys):,} key(s) are vetted, from their next reservation on."
+    print_result(unique_keys, text, as_json)
 
 
 @app.command("backup")

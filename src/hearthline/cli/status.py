@@ -48,14 +48,27 @@ def _describe_extension(extension: "Extension") -> str:
     return f"{extension.phase} window +{extension.duration_ms / 1000:.1f} s ({extension.cause})"
 
 
+def _describe_fallback(opening: "RoundOpening | None", status: "Status") -> str | None:
+    from hearthline.protocol.scoring.explanations import explain_fallback
+
+    reason = opening.fallback_reason if opening and status.phase != "final" else None
+    if not (reason or status.fallback_round_count):
+        return None
+    text = f"{max(1, status.fallback_round_count)} more round(s) merge only replayed updates."
+    return f"{text} {explain_fallback(reason)}" if reason else text
+
+
 def _describe_header(header: "RoundHeader") -> str:
+    from hearthline.protocol.records import count_paid_updates
     from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
     if header.abandon_reason is not None:
         return f"round {header.round_number} was abandoned ({header.abandon_reason})"
     text = (
-        f"round {header.round_number} accepted {header.accepted_count:,} of "
-        f"{header.commit_count:,} updates"
+        f"round {header.round_number} paid {count_paid_updates(header):,} of "
+        f"{header.commit_count:,} updates, "
+        + (f"deferred {header.deferred_count:,}, " if header.deferred_count else "")
+        + f"and merged {header.accepted_count:,}"
     )
     if losses := dict(header.step_losses):
         change = (losses[header.step] - losses[0]) / LOSS_SCALE
@@ -82,6 +95,16 @@ def describe_evaluation(evaluation: "Evaluation", headers: "list[RoundHeader]") 
 def _describe_spending(status: "Status", total_budget: int) -> str:
     budget = f" of {total_budget:,}" if total_budget else " (no total_budget)"
     return f"{status.spent_amount:,}{budget}; {status.pending_amount:,} of it awaits audits"
+
+
+def _describe_deferred_pay(status: "Status", header: "RoundHeader | None") -> str | None:
+    released_amount = header.released_amount if header else 0
+    if not (status.deferred_amount or released_amount):
+        return None
+    return (
+        f"{status.deferred_amount:,} is paid if its audits pass; "
+        f"the last round released {released_amount:,}"
+    )
 
 
 def _describe_training(opening: "RoundOpening") -> str:
@@ -162,13 +185,14 @@ def show_status(
 ) -> None:
     """Show the latest round and why it is delayed."""
     from hearthline.local.health import HEALTHY
+    from hearthline.protocol.scoring.explanations import describe_fallback
     from hearthline.protocol.scoring.rules import list_scoring_warnings
 
     state = query_pool(url, timeout_s, _fetch_state)
     pool, status, headers, opening, health, storage_health, total_budget, warnings, *_ = state
     header = headers[-1] if headers else None
     warnings += list_scoring_warnings(pool.genesis.model, opening) if opening else []
-    warnings += filter(None, [status.audit_warning])
+    warnings += filter(None, [status.audit_warning, describe_fallback(header) if header else None])
     if as_json:
         print_json(
             {
@@ -197,9 +221,11 @@ def show_status(
             "Paused": status.is_paused or None,
             "Training stopped": status.stop_reason,
             "Training": opening and _describe_training(opening),
+            "Fallback": _describe_fallback(opening, status),
             "Last final": header and _describe_header(header),
             "Evaluation loss": describe_evaluation(state.evaluation, headers),
             "Spent": _describe_spending(status, total_budget) if pool.replay_test else None,
+            "Deferred": _describe_deferred_pay(status, header),
             "Lost in restores": ", ".join(f"rounds {a}-{b}" for a, b in status.lost_rounds) or None,
             "Held-out data": f"{status.remaining_round_count:,} rounds left",
             "Storage nodes": f"{node_count - len(down_nodes)} of {node_count} up",

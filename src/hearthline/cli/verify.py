@@ -67,11 +67,13 @@ def _print_result(result: "VerificationResult") -> None:
     typer.echo(f"Round {result.round_number}: {outcome}")
     if not result.problems and result.protocol_version > 1:
         pending = "" if result.pending_amount is None else f"; {result.pending_amount:,} pending"
-        refunded = f", {result.refunded_amount:,} refunded" if result.refunded_amount else ""
+        others = f", {result.refunded_amount:,} refunded" if result.refunded_amount else ""
+        others += f", {result.released_amount:,} released" if result.released_amount else ""
+        others += f", {result.deferred_amount:,} deferred" if result.deferred_amount else ""
         typer.echo(
             f"  {result.awarded_amount:,} awarded, {result.vested_amount:,} vested "
             f"({result.passed_audit_count:,} audits passed), {result.forfeited_amount:,} forfeited "
-            f"({result.failed_audit_count:,} failed){refunded}{pending}"
+            f"({result.failed_audit_count:,} failed){others}{pending}"
         )
     for check in () if result.problems else result.skipped_checks:
         typer.echo(f"  not checked: {check}")

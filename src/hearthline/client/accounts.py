@@ -16,7 +16,7 @@ from hearthline.protocol.crypto import PublicKey, get_public_key, sign_message
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.messages import LeaveRequest, PayoutAddress
-from hearthline.protocol.records import Phase, PoolInfo
+from hearthline.protocol.records import Phase, PoolInfo, UpdateResult
 
 ResultT = TypeVar("ResultT")
 
@@ -36,6 +36,7 @@ class Statement(msgspec.Struct, Generic[ResultT], frozen=True):
     rounds: dict[int, ResultT | None]
     lost_rounds: list[int]  # those of `rounds` that a restore lost
     minimum_stake: int
+    explanations: dict[int, str] = {}  # by round, of a worker's deferred or unmerged updates
 
 
 async def fetch_optional(request: Awaitable[ResultT]) -> ResultT | None:
@@ -68,6 +69,25 @@ async def fetch_statement(
     lost_rounds = sorted(set(numbers) - {header.round_number for header in headers})
     rounds = dict(zip(numbers, results, strict=True))
     return Statement(account, rounds, lost_rounds, (await client.get_parameters()).minimum_stake)
+
+
+async def add_explanations(
+    client: CoordinatorClient, statement: Statement[UpdateResult]
+) -> Statement[UpdateResult]:
+    """Return a worker's `statement` with the reasons for deferred pay and for missing weight."""
+    explanations = {
+        number: await client.get_update_explanation(number, statement.account.key)
+        for number, result in statement.rounds.items()
+        if result and (result.deferral_reason or result.no_weight_reason)
+    }
+    return msgspec.structs.replace(statement, explanations=explanations)
+
+
+def describe_vetting(account: Account) -> str:
+    """Return whether the key of `account` is vetted, and what follows from that."""
+    if account.is_vetted:
+        return "vetted, so its updates can be merged without a replay"
+    return "not vetted: its updates are paid, but merged only once a full shard has passed an audit"
 
 
 def warn_about_missing_address(account: Account) -> None:

@@ -152,6 +152,10 @@ class CoordinatorClient(StatusClient):
             results += await self._transport.send_request(request, decoder.decode) or ()
         return results
 
+    async def get_update_explanation(self, round_number: int, key: PublicKey) -> str:
+        """Return why the update of `key` earned zero, is deferred or was not merged, if so."""
+        return await self.send_request(f"/v1/rounds/{round_number}/updates/{key}/explanation", str)
+
     async def get_validator_result(self, round_number: int, key: PublicKey) -> ValidatorResult:
         """Return a validator's statement for a final round; `not_found` if it was not drawn."""
         request = Request(f"/v1/rounds/{round_number}/validators/{key}")

@@ -1,5 +1,6 @@
 """A worker's client: a whole round on one connection to its home storage node."""
 
+import asyncio
 import contextlib
 import time
 from collections.abc import Callable, Sequence
@@ -121,11 +122,15 @@ class HomeClient(HomeTransport):
         self.set_home(upload.receipt_node)
         return receipt
 
-    async def wait_for_mean(self, round_number: int) -> bytes:
+    async def wait_for_mean(
+        self, round_number: int, body_started: asyncio.Event | None = None
+    ) -> bytes:
         """Return the round's unverified mean, packed or not. Refused if no node has one."""
         while True:
             path, wait_ms = f"/v1/means/{round_number}?may_pack=1", self._choose_wait_ms()
-            if data := await self.send_request(path, bytes, wait_ms=wait_ms, has_fallback=True):
+            if data := await self.send_request(
+                path, bytes, wait_ms=wait_ms, has_fallback=True, body_started=body_started
+            ):
                 return data
 
     async def wait_for_statement(self, round_number: int, key: PublicKey) -> WorkerStatement:

@@ -124,12 +124,14 @@ class HomeTransport:
         queue_delay_s: float = 0.0,
         has_fallback: bool = False,
         timeout_scale: float = 1.0,
+        body_started: asyncio.Event | None = None,
     ) -> ResultT:
         """GET `path`, or POST `message` to it, until a node answers or refuses for good.
 
         All attempts of a long poll share `wait_ms`, so a second silent node costs only its timeout.
         `queue_delay_s` extends the timeout of a request that all workers send at the same time.
         With `has_fallback`, this raises `unavailable` once every node has failed.
+        `body_started` is set when a response has arrived without all of its body.
         """
         body = None if message is None else msgspec.json.encode(message)
         warning_s = time.monotonic() + REPORT_INTERVAL_S
@@ -141,7 +143,8 @@ class HomeTransport:
             timeout_s = queue_delay_s + factor * NODE_TIMEOUT_S
             wait_s = max(0.0, wait_end_s - time.monotonic())
             try:
-                return decode(await self._fetch_body(node, path, body, wait_s, timeout_s))
+                request = self._fetch_body(node, path, body, wait_s, timeout_s, None, body_started)
+                return decode(await request)
             except REQUEST_ERRORS as error:
                 if not _is_fault_of_node(error):
                     raise
@@ -246,11 +249,14 @@ class HomeTransport:
         wait_s: float,
         timeout_s: float,
         connect_timeout_s: float | None = None,
+        body_started: asyncio.Event | None = None,
     ) -> bytes:
         request = self._open_response(node, path, body, wait_s, timeout_s, connect_timeout_s)
         async with request as response:
             if response.content.is_eof():
                 return await response.read()
+            if body_started is not None:
+                body_started.set()
             return await self._read_hedged_body(node, response, path, body, timeout_s)
 
     async def _read_hedged_body(

@@ -14,6 +14,7 @@ import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
+from hearthline.client.failover import cancel_task
 from hearthline.client.home import HomeClient
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
 from hearthline.protocol.arithmetic.packing import unpack_blocks
@@ -28,11 +29,13 @@ from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.rounds.admission import compute_cutoff_ms
 
 # A model takes 7 ms per million values. From this size on, that of the largest step, which is the
 # likeliest, is computed during the vote.
 MIN_SPECULATION_VALUE_COUNT = 2**22
 
+_BLOCKING_CUTOFF_SHARE = 0.2  # for which a download may delay the next round's reservation
 _BLOCK_LENGTH = 2**16  # values; temporaries then stay in the CPU cache
 
 _logger = logging.getLogger(__name__)
@@ -65,6 +68,8 @@ class ModelFollower:
         self._home = home
         self._spec = spec
         self._compute_model: Callable[[int], HeldModel] | None = None  # takes the step
+        self._download: asyncio.Task[None] | None = None
+        self._download_started = asyncio.Event()
 
     async def fetch_velocity(self, opening: RoundOpening) -> HeldModel | None:
         """Return the model and the velocity of `opening`, or None if either is unavailable."""
@@ -74,6 +79,7 @@ class ModelFollower:
         if opening.velocity is None:
             self.held_model = model._replace(velocity=None)
         elif model.velocity is None:
+            self._download_started.set()
             try:
                 data = await self._home.fetch_relayed_blob(opening.velocity, is_optional=True)
             except RefusedError:
@@ -86,7 +92,8 @@ class ModelFollower:
         spec, procedure = self._spec, opening.procedure
         try:
             if base := await self.fetch_velocity(opening):
-                mean = _decode_mean(spec, await self._home.wait_for_mean(opening.round_number))
+                data = await self._home.wait_for_mean(opening.round_number, self._download_started)
+                mean = _decode_mean(spec, data)
                 inputs = _ModelInputs(base, mean, procedure.momentum)
                 self._compute_model = lru_cache(1)(partial(_compute_model, spec, inputs))
                 if spec.value_count >= MIN_SPECULATION_VALUE_COUNT:
@@ -94,12 +101,35 @@ class ModelFollower:
         except RefusedError as error:
             _logger.debug("round %d: no mean: %s", opening.round_number, error)
 
+    async def start_mean_download(self, opening: RoundOpening) -> None:
+        """Like `wait_for_mean`, but a slow download continues in the background.
+
+        The caller can then learn of the next round, and reserve its slot before the cutoff. A fast
+        download needs no second connection for that.
+        """
+        self.cancel_download()
+        self._download_started = started = asyncio.Event()
+        self._download = download = asyncio.create_task(self.wait_for_mean(opening))
+        download.add_done_callback(lambda _: started.set())
+        await started.wait()
+        timeout_s = _BLOCKING_CUTOFF_SHARE * compute_cutoff_ms(opening.parameters) / 1000
+        await asyncio.wait([download], timeout=timeout_s)
+
+    def cancel_download(self) -> None:
+        """Stop what `start_mean_download` has left running."""
+        if self._download is not None:
+            cancel_task(self._download)
+            self._download = None
+
     async def fetch_adapter(self, model: BlobRef, step: int = 0) -> NDArray[np.float32]:
         """Return the verified, read-only adapter in `model`.
 
         `step` is that of the header of the last mean's round. If it and the mean do not yield
         `model`, the model is downloaded.
         """
+        if step and self._download is not None:
+            await asyncio.wait([self._download])
+        self.cancel_download()
         compute_model, self._compute_model = self._compute_model, None
         held_model = compute_model(step) if step and compute_model else self.held_model
         if held_model is None or held_model.digest != model.digest:

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import Container, Iterator
+from contextlib import suppress
 from typing import Literal
 
 import msgspec
@@ -11,17 +12,20 @@ from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.heartbeats import ValidatorStates
 from hearthline.coordinator.monitoring import describe_failure
+from hearthline.coordinator.pool_api import read_signed_header
 from hearthline.coordinator.storage_probes import is_blob_lost
 from hearthline.coordinator.timing import VALIDATOR_LAUNCH_TIMEOUT_S
 from hearthline.coordinator.validator_api import fetch_validator_states
 from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.registry import OpenTask, TaskRegistry
+from hearthline.protocol.committees.samples import Sample
 from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.records import Phase, Status
+from hearthline.protocol.scoring.explanations import describe_fallback
 from hearthline.protocol.scoring.rules import list_scoring_warnings
 from hearthline.timing import LOG_TIMEOUT_S
 
@@ -65,6 +69,8 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
         errors += list_errors(machine, status, states.starting)
         alerts = [Alert("error", text) for text in errors]
         alerts += [Alert("warning", text) for text in _list_warnings(machine, status)]
+        if text := await _describe_last_fallback(coordinator):
+            alerts.append(Alert("warning", text))
         if keys := sorted(states.starting):
             text = _describe_validators(keys, len(machine.pool.stakes), "are starting")
             alerts.append(Alert("info", f"{text} They serve once their self-test has passed."))
@@ -74,6 +80,16 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
     return await coordinator.response_cache.get_value(
         ("alerts", int(time.monotonic())), encode_alerts
     )
+
+
+async def _describe_last_fallback(coordinator: Coordinator) -> str | None:
+    if not coordinator.replica.has_unconfirmed_round:
+        with suppress(RefusedError, TimeoutError):  # other alerts report a failed database
+            async with asyncio.timeout(LOG_TIMEOUT_S):
+                number = coordinator.replica.machine.pool.final_round_number
+                header, _ = await read_signed_header(coordinator, number)
+                return describe_fallback(header) if header else None
+    return None
 
 
 async def _list_peer_failures(coordinator: Coordinator) -> list[str]:
@@ -106,8 +122,13 @@ def _describe_disconnected_validators(
     if keys := [key for key in validators if key not in running_keys]:
         text = _describe_validators(keys, len(validators), "are not connected")
         yield f"{text} {_RESTART_ADVICE}"
-    if keys and status.pending_amount and 2 * len(keys) >= len(validators):
-        yield f"The audits of {status.pending_amount:,} in pending pay are waiting for validators."
+    if keys and 2 * len(keys) >= len(validators):
+        for name, amount in (
+            ("pending", status.pending_amount),
+            ("deferred", status.deferred_amount),
+        ):
+            if amount:
+                yield f"The audits of {amount:,} in {name} pay are waiting for validators."
 
 
 def _describe_validators(keys: list[PublicKey], total_count: int, predicate: str) -> str:
@@ -168,7 +189,7 @@ def _list_awaited_validators(registry: TaskRegistry, status: Status) -> list[Pub
         index
         for task in filter(has_inputs, tasks)
         for index in task.awaited
-        if task.assigned_ms[index] <= before_ms and not isinstance(task, Audit)
+        if task.assigned_ms[index] <= before_ms and not isinstance(task, Audit | Sample)
     }
     return [
         key

@@ -6,7 +6,8 @@ from pathlib import Path
 import msgspec
 from aiohttp import web
 
-from hearthline.protocol.scoring.explanations import explain_zero
+from hearthline.protocol.scoring.decisions import FallbackReason
+from hearthline.protocol.scoring.explanations import explain_fallback, explain_zero
 from hearthline.protocol.scoring.measurements import Measurement, RowCheck, ZeroReason
 
 _STATIC_DIRECTORY = Path(__file__).with_name("static")
@@ -26,6 +27,7 @@ def add_dashboard_routes(application: web.Application) -> None:
         application.router.add_get(route, handler)
     constants = {
         b"ZERO_EXPLANATIONS": {reason: explain_zero(reason) for reason in ZeroReason},
+        b"FALLBACK_EXPLANATIONS": {reason: explain_fallback(reason) for reason in FallbackReason},
         b"REPORT_FIELDS": {"measurement": Measurement._fields, "row_check": RowCheck._fields},
     }
     module = b"".join(

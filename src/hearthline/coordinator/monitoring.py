@@ -9,7 +9,8 @@ from prometheus_client.registry import Collector
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.pool_api import read_signed_header
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.records import Phase, RoundHeader
+from hearthline.protocol.records import Phase, RoundHeader, count_paid_updates
+from hearthline.protocol.scoring.decisions import FallbackReason
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
 
@@ -66,6 +67,16 @@ class CoordinatorCollector(Collector):
         for name in replica.get_status().slow_storage_nodes:
             slow_nodes.add_metric([name], 1)
         yield slow_nodes
+        fallbacks = GaugeMetricFamily(
+            "hearthline_final_round_fallback",
+            "1 for the reason why the latest final round fell back.",
+            labels=["reason"],
+        )
+        for reason in FallbackReason:
+            fallbacks.add_metric(
+                [reason], bool(self._header and self._header.fallback_reason is reason)
+            )
+        yield fallbacks
         yield CounterMetricFamily(
             "hearthline_log_entries", "Log entries applied by this process.", replica.entry_count
         )
@@ -105,6 +116,13 @@ class CoordinatorCollector(Collector):
             ("budget_amount", "total_budget; 0 is unlimited.", pool.parameters.total_budget),
             ("spent_amount", "All rewards that were not forfeited.", status.spent_amount),
             ("pending_amount", "Rewards that await an audit.", status.pending_amount),
+            ("deferred_amount", "Pay that audits may still release.", status.deferred_amount),
+            ("fallback_rounds", "Further rounds that fall back.", status.fallback_round_count),
+            (
+                "excluded_auditors",
+                "Validators that no sample draws.",
+                len(pool.fallback.excluded_auditors),
+            ),
         ]
 
     def _read_round_gauges(self) -> Iterator[tuple[str, str, float]]:
@@ -119,7 +137,11 @@ class CoordinatorCollector(Collector):
                 ("number", "Number", header.round_number),
                 ("commits", "Commitments", header.commit_count),
                 ("reveals", "Reveals", header.reveal_count),
-                ("accepted_updates", "Accepted updates", header.accepted_count),
+                ("accepted_updates", "Merged updates", header.accepted_count),
+                ("paid_updates", "Updates with a reward", count_paid_updates(header)),
+                ("deferred_updates", "Updates with deferred pay", header.deferred_count),
+                ("deferred_amount", "Deferred pay", header.deferred_amount),
+                ("released_amount", "Released pay", header.released_amount),
                 ("disputes", "Disputes", header.jury_count),
                 ("passed_audits", "Passed audits", header.passed_audit_count),
                 ("failed_audits", "Failed audits", header.failed_audit_count),

@@ -10,6 +10,7 @@ import msgspec
 from msgspec import Meta, Raw
 
 from hearthline.client.wire import MAX_PAGE_SIZE, BatchPurpose
+from hearthline.compat import views
 from hearthline.coordinator import round_tables
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
@@ -28,6 +29,8 @@ from hearthline.protocol.records import (
     RoundRecord,
     UpdateResult,
 )
+from hearthline.protocol.scoring.explanations import explain_result
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 T = TypeVar("T")
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
@@ -157,6 +160,17 @@ async def list_update_results(coordinator: Coordinator, parameters: _PageQuery) 
 async def get_update_result(coordinator: Coordinator, parameters: _KeyQuery) -> Raw:
     """Get a worker's measurement, reward or reason for a zero in a final round."""
     return await _get_result(coordinator, parameters, "updates")
+
+
+@ENDPOINTS.add_endpoint("GET", _ROUND + "/updates/{key}/explanation", str, is_immutable=True)
+async def get_update_explanation(coordinator: Coordinator, parameters: _KeyQuery) -> str:
+    """Get why an update earned zero, is deferred or was not merged; empty if none applies."""
+    result = views.decode_update_result(await _get_result(coordinator, parameters, "updates"))
+    metadata = await get_final_metadata(coordinator, parameters.round_number)
+    header, rules = views.decode_header(metadata.header), None
+    if header.protocol_version == PROTOCOL_VERSION:  # earlier versions had other limits
+        rules = msgspec.json.decode(metadata.body["challenge"], type=RoundChallenge).rules
+    return explain_result(result, header, rules)
 
 
 @ENDPOINTS.add_endpoint("GET", f"{_ROUND}/validators", list[ValidatorResult], is_immutable=True)

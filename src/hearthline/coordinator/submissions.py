@@ -1,7 +1,7 @@
 """Checks messages before they reach the log, and turns outcomes into answers."""
 
 import asyncio
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Hashable, Sequence
 from typing import Any
 
@@ -38,6 +38,7 @@ from hearthline.protocol.entries import (
 )
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, Refusal, RefusedError
 from hearthline.protocol.ledger.accounts import Account
+from hearthline.protocol.ledger.pending import get_key
 from hearthline.protocol.ledger.settlements import PaymentRow
 from hearthline.protocol.machine import Outcome
 from hearthline.protocol.messages import (
@@ -78,6 +79,8 @@ class SubmissionHandler:
         self._archiver = archiver
         self._in_flight: dict[Hashable, asyncio.Future[AppliedProposal]] = {}
         self._proposal_slots = asyncio.Semaphore(MAX_PROPOSED_MESSAGES)
+        self._claims_version = (0, 0)
+        self._deferred_amounts: Counter[PublicKey] = Counter()  # at `_claims_version`
         self.address_checker = StoredAddressChecker()
         self._worker_queue = AdmissionQueue(WORKER_MESSAGES_PER_ITERATION)
         # Keys are free, so keys without a history get a separate, lower rate.
@@ -125,7 +128,7 @@ class SubmissionHandler:
         account = await self.read_account(message.key)
         last_number = account.address_sequence_number
         if last_number is None or last_number < message.body.sequence_number:
-            is_known = account.balance > 0 or account.stake is not None
+            is_known = account.balance + account.deferred > 0 or account.stake is not None
             if is_known:
                 self._key_limiters[message.key].take_token()
             (self._known_key_limiter if is_known else self._new_key_limiter).take_token()
@@ -146,8 +149,24 @@ class SubmissionHandler:
     async def read_account(self, key: str) -> Account:
         """Return the current account of `key`."""
         await self._reader.wait_for_barrier()
-        stake = self._replica.machine.pool.stakes.get(key)
-        return await self._replica.database.run_query(ledger_tables.read_account, key, stake)
+        while True:  # until the state machine and the database describe the same final round
+            pool = self._replica.machine.pool
+            number, deferred = pool.final_round_number, self._get_deferred_amount(key)
+            is_vetted = pool.established.get_standing(key).is_vetted
+            is_vetted |= key in pool.parameters.reference_workers
+            stake = pool.stakes.get(key)
+            account = await self._replica.database.run_query(ledger_tables.read_account, key, stake)
+            if self._replica.machine.pool.final_round_number == number:
+                return replace(account, deferred=deferred, is_vetted=is_vetted)
+
+    def _get_deferred_amount(self, key: PublicKey) -> int:
+        pool = self._replica.machine.pool
+        version = (pool.final_round_number, pool.vesting.deferred_amount)
+        if version != self._claims_version:
+            self._claims_version, self._deferred_amounts = version, Counter()
+            for claim_id, claim in pool.vesting.claims.items():
+                self._deferred_amounts[get_key(claim_id)] += claim.amount
+        return self._deferred_amounts[key]
 
     async def find_refused_addresses(self, rows: Sequence[PaymentRow]) -> set[str]:
         """Return the addresses in `rows` that the current `payout_address_pattern` refuses."""

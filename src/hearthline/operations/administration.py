@@ -89,6 +89,12 @@ async def set_paused(connection: PoolClients, is_paused: bool, *, wait: bool = F
     return status
 
 
+async def vet_workers(connection: PoolClients, keys: Sequence[PublicKey]) -> None:
+    """Vet `keys` without an audit. A repetition changes nothing."""
+    for entry in entries.build_vetting_entries(keys):
+        await connection.append_entry(entry)
+
+
 async def register_validator(
     connection: PoolClients,
     key: PublicKey,

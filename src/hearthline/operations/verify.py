@@ -49,6 +49,8 @@ class VerificationResult(msgspec.Struct, frozen=True):
     failed_audit_count: int
     pending_amount: int | None  # of all keys; None unless every earlier round was verified too
     refunded_amount: int = 0
+    deferred_amount: int = 0
+    released_amount: int = 0
     skipped_checks: list[str] = []
 
 
@@ -127,6 +129,8 @@ class RoundVerifier:
             header.failed_audit_count,
             self._ledger.pending.amounts.total() if self._ledger else None,
             header.refunded_amount,
+            header.deferred_amount,
+            header.released_amount,
             skipped_checks,
         )
 

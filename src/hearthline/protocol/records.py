@@ -335,6 +335,11 @@ def build_model_inputs(opening: RoundOpening, mean: BlobRef, step: int) -> Model
     return ModelBuildInputs(opening.model, mean, step, opening.velocity, opening.procedure.momentum)
 
 
+def count_paid_updates(header: RoundHeader) -> int:
+    """Return the updates with a reward. Before version 5, only those with weight were counted."""
+    return header.accepted_count if header.paid_count is None else header.paid_count
+
+
 def derive_challenge_seed(round_seed: Seed) -> Seed:
     """Return `RoundChallenge.seed`."""
     return hash_tagged("challenge-seed", round_seed)

@@ -51,6 +51,7 @@ if TYPE_CHECKING:
 __all__ = ["RoundOutcome", "TrainingRound", "Worker", "join_pool"]
 
 _NO_SLOT_CODES = (ErrorCode.POOL_FULL, ErrorCode.POOL_STOPPED, ErrorCode.COMMIT_LATE)
+_SLOW_UPLINK_REASON = "the uplink is too slow"
 
 _Delivery = asyncio.Task[tuple[RoundOutcome, WorkerStatement | None]]
 
@@ -276,11 +277,15 @@ class Worker:
         """Return the round with a reserved shard, or the reason to skip it."""
         is_late = self._home.get_pool_time_ms() > opening.deadlines.draw_deadline_ms
         await self._home.choose_home()
-        await self.check_machine(opening.parameters)
-        if not await self._uplink.can_upload_update(opening.parameters):
-            return "the uplink is too slow"
-        signing_key = self._directory.signing_key
+        # A reservation after the cutoff has no weight, so it precedes every check and download.
+        # But one without an update costs the next round's weight.
+        was_too_slow, signing_key = self._uplink.is_too_slow, self._directory.signing_key
+        if was_too_slow and not await self._uplink.can_upload_update(opening.parameters):
+            return _SLOW_UPLINK_REASON
         seed = await reserve_slot(self._home, signing_key, self.pool_id, opening)
+        await self.check_machine(opening.parameters)
+        if not (was_too_slow or await self._uplink.can_upload_update(opening.parameters)):
+            return _SLOW_UPLINK_REASON
         adapter = await self._models.fetch_adapter(opening.model, self._last_step)
         shard = Shard(self.key, seed, opening.procedure.shard_sequence_count)
         indexes = compute_shard_indexes(shard, count_training_sequences(opening.data))
@@ -345,6 +350,7 @@ async def join_pool(
             learning_rate = parameters.training.learning_rate
             spec = WorkerSpec(**asdict(pool.genesis.model), learning_rate=learning_rate)
             uplink, models, delivery = UplinkMonitor(home, spec), ModelFollower(home, spec), None
+            stack.callback(models.cancel_download)
             if pending := state.load_pending(pool.pool_id):  # its reveal needs no model
                 earnings.log_transfers(pending.round_number)
                 sender = SubmissionSender(connection, models, pending)

@@ -15,11 +15,11 @@ from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundHeader, RoundOpening, UpdateResult, WorkerStatement
-from hearthline.protocol.scoring.explanations import explain_zero
-from hearthline.protocol.scoring.measurements import LOSS_SCALE, ZeroReason
+from hearthline.protocol.scoring.explanations import describe_limit, explain_result, explain_zero
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, ScoringRules, ZeroReason
 from hearthline.timing import COORDINATOR_TIMEOUT_S, REQUEST_TIMEOUT_S
 from hearthline.worker.connection import PoolConnection
-from hearthline.worker.explanations import describe_limit, describe_reward, describe_uplink
+from hearthline.worker.explanations import describe_reward, describe_uplink
 from hearthline.worker.state import PendingSubmission, RoundOutcome
 
 OVERDUE_POLL_INTERVAL_S = 30.0  # by default, no round is overdue sooner after its deadline
@@ -63,6 +63,11 @@ class SubmissionSender:
             zero_reason=zero_reason,
             explanation=explanation,
             measurement=result.measurement if result else None,
+            standing=result.standing if result else None,
+            weight=result.weight if result else 0,
+            no_weight_reason=result.no_weight_reason if result else None,
+            deferred_reward=result.deferred_reward if result else 0,
+            deferral_reason=result.deferral_reason if result else None,
             receipts=tuple(self._receipts),
             transfers=statement.transfers if statement else (),
             header=header,
@@ -133,7 +138,7 @@ class SubmissionSender:
 
     async def _wait_for_statement(self) -> WorkerStatement | None:
         if (opening := self._home.opening) and opening.round_number == self._round_number:
-            await self._models.wait_for_mean(opening)
+            await self._models.start_mean_download(opening)
         return await self._connection.wait_for_statement(self._round_number, self._commit.key)
 
     def _store_receipt(self, receipt: Signed[Receipt]) -> None:
@@ -158,10 +163,7 @@ class SubmissionSender:
     ) -> tuple[str | None, str]:
         """Return the `zero_reason` and `explanation` of the outcome."""
         if header and result and result.measurement and result.zero_reason is None:
-            drop = f"Its gain on held-out text is {result.measurement.gain / LOSS_SCALE:.6f} nats"
-            if result.reward:
-                return None, f"{drop}. {describe_reward(await self._get_opening(), header, result)}"
-            return "no_payout", f"{drop}, but the round paid no worker or the share rounds to 0."
+            return await self._explain_credit(header, result, result.measurement.gain)
         # A round that a restore skips has no header and no result, and refuses repeated messages.
         if header and refusal and refusal.code is not ErrorCode.REVEAL_LATE:
             return refusal.code, f"The pool refused the submission: {refusal.message}."
@@ -174,7 +176,24 @@ class SubmissionSender:
             opening = await self._get_opening()
             detail = describe_uplink(len(self._pending.data), opening.parameters)
         else:
-            rules = (await self._coordinator.get_challenge(self._round_number)).rules
-            count = self._commit.body.sequence_count
-            detail = describe_limit(result.zero_reason, result.measurement, rules, count)
+            detail = describe_limit(result, await self._fetch_rules())
         return result.zero_reason, f"{explain_zero(result.zero_reason)} {detail}".strip()
+
+    async def _explain_credit(
+        self, header: RoundHeader, result: UpdateResult, gain: int
+    ) -> tuple[str | None, str]:
+        """Like `_explain_result`, for an update that has credit."""
+        zero_reason, reason = None, result.deferral_reason
+        text = f"Its gain on held-out text is {gain / LOSS_SCALE:.6f} nats"
+        if result.reward:
+            text += f". {describe_reward(await self._get_opening(), header, result)}"
+        elif result.deferred_reward:
+            text += "."
+        else:
+            zero_reason = "no_payout"
+            text += ", but the round paid no worker or the share rounds to 0."
+        rules = await self._fetch_rules() if reason and reason.is_failed_test else None
+        return zero_reason, f"{text} {explain_result(result, header, rules)}".strip()
+
+    async def _fetch_rules(self) -> ScoringRules:
+        return (await self._coordinator.get_challenge(self._round_number)).rules

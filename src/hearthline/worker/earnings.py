@@ -1,4 +1,4 @@
-"""Follows a key's pending, vested and forfeited pay, and logs every change with its reason."""
+"""Follows a key's pay, from deferred to vested or forfeited, and logs each change's reason."""
 
 import logging
 from collections.abc import Iterable
@@ -11,6 +11,7 @@ from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.records import Status, WorkerStatement
 
+_DEFERRED_REFRESH_ROUND_COUNT = 25  # no statement shows that a claim has expired
 _CAUSES = {
     TransferReason.AUDIT_PASSED: "auditors reproduced the update of round %d",
     TransferReason.AUDIT_FAILED: "auditors did not reproduce the update of round %d",
@@ -27,12 +28,17 @@ def describe_account(account: Account) -> str:
     return (
         f"balance {account.balance:,} (pending {account.pending:,}, vested {account.vested:,}, "
         f"forfeited {account.forfeited:,})"
+        + (f", deferred {account.deferred:,}" if account.deferred else "")
     )
 
 
 def _describe_amount(transfer: Transfer) -> str:
     if transfer.refunded:
         return f"refunded {transfer.refunded:,}"
+    if transfer.released:
+        return (
+            f"released {transfer.released:,} of deferred pay, of which {transfer.vested:,} vested"
+        )
     if transfer.reason is TransferReason.AUDIT_FAILED:
         return f"forfeited {transfer.forfeited:,}"
     return f"vested {transfer.vested:,}"
@@ -50,9 +56,32 @@ def _log_transfers(round_number: int, transfers: Iterable[Transfer]) -> None:
                 "round_number": round_number,
                 "vested": transfer.vested,
                 "forfeited": transfer.forfeited,
+                "released": transfer.released,
                 "reason": transfer.reason,
             },
         )
+
+
+def _add_statement(account: Account, round_number: int, statement: WorkerStatement) -> Account:
+    """Return `account` after `statement`. A key shows as vetted from its next result on."""
+    result, transfers = statement.result, statement.transfers
+    released = sum(transfer.released for transfer in transfers)
+    reward = (result.reward if result else 0) + released + sum(item.refunded for item in transfers)
+    vested = sum(transfer.vested for transfer in transfers)
+    forfeited = sum(transfer.forfeited for transfer in transfers)
+    has_failed = any(transfer.reason is TransferReason.AUDIT_FAILED for transfer in transfers)
+    deferred = account.deferred + (result.deferred_reward if result else 0) - released
+    is_vetted = account.is_vetted or (result is not None and result.standing.is_vetted)
+    return replace(
+        account,
+        last_round=round_number,
+        balance=account.balance + reward - forfeited,
+        pending=account.pending + reward - forfeited - vested,
+        vested=account.vested + vested,
+        forfeited=account.forfeited + forfeited,
+        deferred=0 if has_failed else deferred,
+        is_vetted=is_vetted and not has_failed,
+    )
 
 
 class EarningsTracker:
@@ -62,6 +91,7 @@ class EarningsTracker:
         self.account = account
         self._coordinator = coordinator
         self._lost_rounds = status.lost_rounds
+        self._fetched_round = account.last_round
 
     async def follow_status(self, status: Status) -> None:
         """Read the account again if `status` shows a new restore."""
@@ -90,26 +120,17 @@ class EarningsTracker:
         """Account for the final round `round_number`, and for any rounds missed before it."""
         await self.follow_status(statement.status)
         account = self.account
-        if round_number > account.last_round + 1:
+        is_stale = round_number >= self._fetched_round + _DEFERRED_REFRESH_ROUND_COUNT
+        if round_number > account.last_round + 1 or (account.deferred and is_stale):
             await self._fetch_account()
         elif round_number == account.last_round + 1:
             _log_transfers(round_number, statement.transfers)
-            reward = statement.result.reward if statement.result else 0
-            reward += sum(transfer.refunded for transfer in statement.transfers)
-            vested = sum(transfer.vested for transfer in statement.transfers)
-            forfeited = sum(transfer.forfeited for transfer in statement.transfers)
-            self.account = replace(
-                account,
-                last_round=round_number,
-                balance=account.balance + reward - forfeited,
-                pending=account.pending + reward - forfeited - vested,
-                vested=account.vested + vested,
-                forfeited=account.forfeited + forfeited,
-            )
+            self.account = _add_statement(account, round_number, statement)
 
     async def _fetch_account(self) -> None:
         last_round = self.account.last_round
         self.account = await self._coordinator.get_account(self.account.key)
+        self._fetched_round = self.account.last_round
         self.log_transfers(last_round + 1)
 
     def log_transfers(self, first_round: int) -> None:

@@ -1,15 +1,9 @@
-"""The measured values and limits behind a reward."""
+"""The rates and prices behind a reward."""
 
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, RoundOpening, UpdateResult
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
-from hearthline.protocol.scoring.credit import compute_min_excess
-from hearthline.protocol.scoring.measurements import (
-    LOSS_SCALE,
-    Measurement,
-    ScoringRules,
-    ZeroReason,
-)
+from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from hearthline.protocol.scoring.rewards import compute_reward_pools
 
 
@@ -32,9 +26,10 @@ def describe_reward(opening: RoundOpening, header: RoundHeader, result: UpdateRe
     """Return the factors of a reward that change from round to round."""
     parameters, shard_size = opening.parameters, opening.procedure.shard_sequence_count
     full_reward, _ = compute_reward_pools(parameters, parameters.round_reward)
-    price = full_reward // (parameters.full_reward_worker_count or opening.capacity)
+    count = parameters.full_reward_worker_count
+    price = f"about {full_reward // count:,}" if count else "a fixed price"
     text = (
-        f"This round paid about {price:,} for its reference gain of "
+        f"This round paid {price} for its reference gain of "
         f"{opening.reference.gain / LOSS_SCALE:.6f} nats, which follows earlier rounds, and in "
         f"proportion up to {parameters.scoring.max_score_percent}% of that."
     )
@@ -44,26 +39,3 @@ def describe_reward(opening: RoundOpening, header: RoundHeader, result: UpdateRe
     if header.worker_reward + header.reveal_count >= budget:  # each reward is rounded down
         text += f" Rewards were scaled down: the round's updates shared {budget:,}."
     return text
-
-
-def describe_limit(
-    reason: ZeroReason,
-    measurement: Measurement,
-    rules: ScoringRules,
-    sequence_count: int,
-) -> str:
-    """Return the value of `measurement` that `reason` refers to, beside its limit."""
-    if measurement.norm == 0:
-        return "The update is all zeros: training did not change the adapter."
-    if measurement.norm > rules.max_update_norm:
-        return f"Measured norm: {measurement.norm} (maximum {rules.max_update_norm})."
-    if reason is ZeroReason.HARMFUL:
-        value, limit = measurement.divergence / LOSS_SCALE, rules.max_divergence / LOSS_SCALE
-        return f"Measured divergence: {value:g} (maximum {limit:g})."
-    if reason is ZeroReason.NO_GAIN:
-        return f"Measured gain: {measurement.gain / LOSS_SCALE:g}."
-    minimum = compute_min_excess(rules, measurement, sequence_count)
-    if reason is ZeroReason.NOT_FROM_SHARD and minimum is not None and measurement.excess < minimum:
-        value, limit = measurement.excess / LOSS_SCALE, minimum / LOSS_SCALE
-        return f"Measured excess gain on the shard: {value:g} (minimum {limit:g})."
-    return ""

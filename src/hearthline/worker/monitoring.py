@@ -34,6 +34,9 @@ class WorkerMonitor:
                 ("pending", "Rewards that await an audit."),
                 ("vested", "Rewards that settlements pay."),
                 ("forfeited", "Rewards that failed audits took back."),
+                ("deferred", "Pay that an audit must release; not part of the balance."),
+                ("vetted", "1 if the key's updates can be merged without a replay."),
+                ("last_weight", "Weight of the latest final submission in its round's mean."),
             )
         }
         self._outcomes = Counter(
@@ -50,6 +53,8 @@ class WorkerMonitor:
         self._gauges["pending"].set_function(lambda: get_account().pending)
         self._gauges["vested"].set_function(lambda: get_account().vested)
         self._gauges["forfeited"].set_function(lambda: get_account().forfeited)
+        self._gauges["deferred"].set_function(lambda: get_account().deferred)
+        self._gauges["vetted"].set_function(lambda: get_account().is_vetted)
 
     def record_progress(
         self, training_round: TrainingRound, sequence_count: int, *, is_finished: bool = False
@@ -73,18 +78,27 @@ class WorkerMonitor:
     def record_outcome(self, outcome: RoundOutcome, account: Account) -> None:
         """Record what a submission earned, and the key's `account` after it."""
         self._gauges["last_reward"].set(outcome.reward)
-        self._outcomes.labels(outcome.zero_reason or "paid").inc()
+        self._gauges["last_weight"].set(outcome.weight)
+        label, amount = "paid", f"{outcome.reward:,}"
+        if outcome.zero_reason:
+            label, amount = outcome.zero_reason, f"0 ({outcome.zero_reason})"
+        elif outcome.deferral_reason:
+            label, amount = "deferred", f"{outcome.deferred_reward:,} as deferred pay"
+        self._outcomes.labels(label).inc()
         _logger.log(
             logging.WARNING if outcome.zero_reason else logging.INFO,
             "round %d: earned %s, %s. %s",
             outcome.round_number,
-            f"0 ({outcome.zero_reason})" if outcome.zero_reason else f"{outcome.reward:,}",
+            amount,
             describe_account(account),
             outcome.explanation,
             extra={
                 "round_number": outcome.round_number,
                 "reward": outcome.reward,
                 "zero_reason": outcome.zero_reason,
+                "deferred_reward": outcome.deferred_reward,
+                "deferral_reason": outcome.deferral_reason,
+                "no_weight_reason": outcome.no_weight_reason,
                 "balance": account.balance,
                 "pending": account.pending,
             },

@@ -6,7 +6,7 @@ import logging
 from collections.abc import Sequence
 from pathlib import Path
 
-from hearthline.client.accounts import warn_about_missing_address
+from hearthline.client.accounts import describe_vetting, warn_about_missing_address
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.memory import keep_freed_memory
 from hearthline.protocol.crypto import Digest
@@ -51,6 +51,7 @@ async def run_worker(
         _logger.info(
             "key %s in %s has %s", worker.key, directory, describe_account(worker.earnings)
         )
+        _logger.info("this key is %s", describe_vetting(worker.earnings))
         warn_about_missing_address(worker.earnings)
         outcome_count = 0
         while outcome_count != round_count:

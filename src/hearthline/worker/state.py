@@ -14,6 +14,7 @@ from hearthline.protocol.crypto import Digest, Signature, Signed
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundHeader
+from hearthline.protocol.scoring.decisions import DeferralReason, NoWeightReason, Standing
 from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.worker.submission import SignedSubmission
 
@@ -44,8 +45,13 @@ class RoundOutcome(msgspec.Struct, frozen=True, kw_only=True):
     zero_reason: str | None  # a ZeroReason, an ErrorCode or "no_payout"
     explanation: str
     measurement: Measurement | None
+    standing: Standing | None = None  # when the key got its slot; None without a result
+    weight: int = 0  # in the round's mean
+    no_weight_reason: NoWeightReason | None = None
+    deferred_reward: int = 0  # instead of `reward`, until a transfer releases it
+    deferral_reason: DeferralReason | None = None
     receipts: tuple[Signed[Receipt], ...]  # the pool's signed acknowledgements
-    transfers: tuple[Transfer, ...] = ()  # what vested or was forfeited in this round, and why
+    transfers: tuple[Transfer, ...] = ()  # what vested, was released or was forfeited in this round
     header: RoundHeader | None = None  # None if a restore skipped the round
     header_signature: Signature | None = None
 

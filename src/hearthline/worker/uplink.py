@@ -22,6 +22,7 @@ class UplinkMonitor:
         self._home = home
         self._spec = spec
         self._rate = 0.0
+        self.is_too_slow = False  # at the last measurement
 
     def forget_rate(self) -> None:
         """Measure again before the next round."""
@@ -31,6 +32,7 @@ class UplinkMonitor:
         """Return whether an update may meet the deadline; warn if it may miss the send-by time."""
         size = build_update_header(self._spec, parameters.training.shard_sequence_count)[1]
         sufficient_rate = _RATE_TOLERANCE * size / compute_upload_time_s(parameters)
+        self.is_too_slow = False
         if self._rate >= sufficient_rate:
             return True
         rate = await measure_uplink(self._home, sufficient_rate)
@@ -40,6 +42,7 @@ class UplinkMonitor:
             return True
         self._rate = rate
         can_upload = size <= _RATE_TOLERANCE * rate * parameters.reveal_window_ms / 1000
+        self.is_too_slow = not can_upload
         if rate >= sufficient_rate:
             level, result = logging.INFO, "is sufficient"
         elif can_upload:

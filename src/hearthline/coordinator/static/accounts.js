@@ -44,12 +44,14 @@ export async function createAccountView(status, key, before) {
     Pending: account.pending,
     Vested: account.vested,
     Forfeited: account.forfeited,
+    Deferred: account.deferred,
     Settled: account.paid,
     Owed: Math.max(0, account.vested - account.paid),
     "Payout address": account.payout_address?.address,
+    ...!account.stake && { Vetted: account.is_vetted ? "yes" : "not yet" },
     ...account.stake && { [`Stake (${describeStake(account.stake, status, parameters)})`]: account.stake.amount },
   }));
-  const table = createTable(["Round", "Reward", "Refund", "Status", "Held-out gain", "Why"], rows);
+  const table = createTable(["Round", "Reward", "Refund", "Deferred", "Released", "Status", "Held-out gain", "Why"], rows);
   return [
     createSection(account.stake ? "Validator" : "Worker", createElement("p", { class: "key" }, key), summary,
       account.is_address_refused ? createElement("p", { class: "warning" }, REFUSED_ADDRESS) : ""),
@@ -81,26 +83,31 @@ function createRewardStatus(parts) {
 
 async function fetchEntryRow(status, { key, stake }, entry) {
   const number = entry.round_number;
-  if (isRoundLost(status, number)) return [createRoundLink(number), 0, null, null, null, "Lost in a restore."];
+  if (isRoundLost(status, number)) return [createRoundLink(number), 0, ...Array(5).fill(null), "Lost in a restore."];
   const [update, validator] = await Promise.all([
     fetchFinal(`rounds/${number}/updates/${key}`),
     stake && fetchFinal(`rounds/${number}/validators/${key}`),
   ]);
   const updateKeys = validator && await fetchUpdateKeys(number, [validator]);
   const header = validator && await fetchFinal(`rounds/${number}`);
-  const refund = entry.transfers.reduce((sum, transfer) => sum + (transfer.refunded ?? 0), 0);
+  const [refund, released] = ["refunded", "released"]
+    .map((name) => entry.transfers.reduce((sum, transfer) => sum + (transfer[name] ?? 0), 0));
+  const explanation = (update?.deferral_reason || update?.no_weight_reason)
+    && await fetchFinal(`rounds/${number}/updates/${key}/explanation`);
   const reasons = [
     !update && (!stake || entry.transfers.length > 0) && "No commitment.",
     stake && !validator && "Not drawn.",
-    update && `Update ${describeUpdate(update)}.`,
+    explanation || (update && `Update ${describeUpdate(update)}.`),
     update?.zero_reason && explainZero(update.zero_reason),
     validator && `As a validator: ${describeValidator(validator, updateKeys, header)}.`,
     ...entry.transfers.map(describeTransfer),
   ];
   return [
     createRoundLink(number),
-    entry.worker_reward - refund + entry.validator_reward,
+    entry.worker_reward - refund - released + entry.validator_reward,
     refund || null,
+    update?.deferred_reward || null,
+    released || null,
     createRewardStatus(entry.parts),
     update && getGain(update),
     linkKeys(reasons.filter(Boolean).join(" ")),

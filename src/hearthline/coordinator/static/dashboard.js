@@ -6,7 +6,7 @@ import {
   createDefinitions, createDigest, createElement, createPageLinks, createPlaceholder, formatValue,
   setContent,
 } from "./elements.js";
-import { formatLoss, linkKeys } from "./results.js";
+import { explainFallback, formatLoss, linkKeys } from "./results.js";
 import { createRoundTable, subtractRounds } from "./rounds.js";
 import { lookUpText, navigateTo, renderRoute } from "./routes.js";
 import { renderTreePanels } from "./tree.js";
@@ -73,11 +73,14 @@ async function fetchNewHeaders(status) {
   state.headers = [...state.headers, ...headers].slice(-CHART_ROUND_COUNT);
 }
 
-function renderStatus({ pool, status, totals }) {
+function renderStatus({ pool, status, totals, opening }) {
+  const fallbackReason = status.phase !== "final" && opening?.fallback_reason;
   const nodeCount = pool.storage_nodes.length;
   const notices = [
     status.waiting_for && `Waiting for ${status.waiting_for}.`,
     status.is_paused && status.phase !== "final" && "The pool pauses after this round.",
+    status.fallback_round_count && `${status.fallback_round_count} more round(s) merge only replayed updates.`,
+    fallbackReason && `This round falls back. ${explainFallback(fallbackReason)}`,
     status.extension_ms && `Outages extended the round by ${status.extension_ms / 1000} s.`,
     ...status.lost_rounds.map(([first, last]) => `A restore skipped rounds ${first} to ${last}.`),
   ];
@@ -101,6 +104,7 @@ function renderStatus({ pool, status, totals }) {
     Budget: budget || "unlimited",
     [budget ? `Spent (${Math.floor((100 * status.spent_amount) / budget)}%)` : "Spent"]: status.spent_amount,
     "Pending audits": status.pending_amount,
+    Deferred: status.deferred_amount,
     Owed: totals.owed_amount,
     Settled: createElement("a", { href: "#settlements" }, formatValue(totals.settled_amount)),
   }));

@@ -2,7 +2,7 @@
 
 import { LOSS_SCALE, fetchFinal } from "./api.js";
 import { createElement, createKeyLink, formatValue } from "./elements.js";
-import { REPORT_FIELDS, ZERO_EXPLANATIONS } from "./reasons.js";
+import { FALLBACK_EXPLANATIONS, REPORT_FIELDS, ZERO_EXPLANATIONS } from "./reasons.js";
 
 const INDEXES_PER_REQUEST = 500;
 const UPDATE_PATTERN = /\bupdate (\d+)/;
@@ -26,8 +26,14 @@ export function explainZero(reason) {
   return ZERO_EXPLANATIONS[reason] ?? "A rule of protocol version 1 refused the update.";
 }
 
-export function describeUpdate({ zero_reason: reason }) {
-  return reason ? `zero: ${formatCode(reason)}` : "accepted";
+export function explainFallback(reason) {
+  return FALLBACK_EXPLANATIONS[reason];
+}
+
+export function describeUpdate(update) {
+  if (update.zero_reason) return `zero: ${formatCode(update.zero_reason)}`;
+  const pay = update.deferral_reason ? `deferred: ${formatCode(update.deferral_reason)}` : "accepted";
+  return update.no_weight_reason ? `${pay}; not merged: ${formatCode(update.no_weight_reason)}` : pay;
 }
 
 export function getGain({ measurement, arrival_ms: arrivalMs }) {
@@ -81,9 +87,13 @@ export function describeValidator(result, updateKeys, header) {
   return `${penalty}: ${reason}`;
 }
 
-export function describeTransfer({ vested, forfeited, refunded, reason, audited_round: number }) {
+export function describeTransfer({ vested, forfeited, refunded, released, reason, audited_round: number }) {
   if (reason === "refund") {
     return `Refund of ${formatValue(refunded)}: updates that had diluted its rewards failed their audits.`;
+  }
+  if (released) {
+    return `${formatValue(released)} of deferred pay released, of which ${formatValue(vested)} vested `
+      + `(${formatCode(reason)}, round ${number}).`;
   }
   const outcome = reason === "audit_failed" ? "forfeited" : "vested";
   return `${formatValue(vested || forfeited)} ${outcome} (${formatCode(reason)}, round ${number}).`;

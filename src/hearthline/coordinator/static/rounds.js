@@ -3,11 +3,11 @@
 import { fetchJson } from "./api.js";
 import {
   createDefinitions, createDigest, createElement, createKeyLink, createKeyLinks, createNote,
-  createPageLinks, createPlaceholder, createRoundLink, createSection, createTable,
+  createPageLinks, createPlaceholder, createRoundLink, createSection, createTable, formatValue,
 } from "./elements.js";
 import {
-  describeUpdate, describeValidator, explainZero, fetchUpdateKeys, formatCode, formatLoss, getGain,
-  linkKeys,
+  describeUpdate, describeValidator, explainFallback, explainZero, fetchUpdateKeys, formatCode,
+  formatLoss, getGain, linkKeys,
 } from "./results.js";
 
 const PAGE_SIZE = 100;
@@ -25,9 +25,15 @@ function listHeaderFields(header) {
     Commits: header.commit_count,
     Reveals: header.reveal_count,
     Disputes: header.jury_count,
-    Accepted: header.abandon_reason === null
-      ? header.accepted_count : `abandoned: ${header.abandon_reason}`,
+    Paid: header.paid_count ?? header.accepted_count,
+    Deferred: header.deferred_count ?? 0,
+    Merged: describeMerge(header),
   };
+}
+
+function describeMerge({ abandon_reason: abandonReason, fallback_reason: reason, accepted_count: count }) {
+  if (abandonReason !== null) return `abandoned: ${abandonReason}`;
+  return reason ? `${formatValue(count)} (fallback)` : count;
 }
 
 export function createRoundTable(headers) {
@@ -97,13 +103,17 @@ function createWorkerSection({ items, links }, linkValidators) {
   const rows = items.map((update) => [
     createKeyLink(update.commit.key),
     update.reward,
+    update.deferred_reward || null,
     describeUpdate(update),
+    [update.standing, update.replay && `replay ${update.replay}`].filter(Boolean).join(", ") || null,
     getGain(update),
     update.commit.body.sequence_count,
     linkValidators(update.scorers),
   ]);
-  const table = createTable(["Key", "Reward", "Result", "Held-out gain", "Sequences", "Committee"], rows);
-  const note = table && createNote("A key's page shows whether its reward has since vested or been forfeited.");
+  const table = createTable(
+    ["Key", "Reward", "Deferred", "Result", "Standing", "Held-out gain", "Sequences", "Committee"], rows);
+  const note = table && createNote(
+    "A key's page explains its result, and shows whether its reward has since vested or been forfeited.");
   return createSection("Workers", note, table, links);
 }
 
@@ -127,11 +137,14 @@ export async function createRoundView(status, number, table = "workers", after =
   const workers = createWorkerSection(updates, linkValidators);
   const totals = createSection(`Round ${number}`, createElement("dl", {}, ...createDefinitions({
     ...listHeaderFields(header),
+    "Deferred pay": header.deferred_amount ?? 0,
+    "Released, of any round": header.released_amount ?? 0,
     "Audits passed": header.passed_audit_count,
     "Audits failed": header.failed_audit_count,
     Step: header.step / 1000,
     Model: createDigest(header.model.digest),
-  })));
+  })), header.fallback_reason
+    ? createNote(`Only replayed and reference updates were merged. ${explainFallback(header.fallback_reason)}`) : "");
   if (after) return [totals, { audits, refunds, workers }[table]];
   const zeros = Object.entries(summary.zero_reason_counts)
     .map(([reason, count]) => [formatCode(reason), count, explainZero(reason)]);

@@ -24,7 +24,7 @@ export async function fetchAttributedEntries(account, before, count) {
     if (entry.forfeited) [status, unvestedAmount] = ["forfeited", entry.forfeited];
     olderForfeitedAmount -= entry.forfeited;
     const vestedAtOnce = entry.transfers
-      .filter((transfer) => transfer.audited_round === entry.round_number)
+      .filter((transfer) => transfer.released || transfer.audited_round === entry.round_number)
       .reduce((sum, transfer) => sum + transfer.vested, 0);
     const amount = Math.min(unvestedAmount, entry.worker_reward - vestedAtOnce);
     unvestedAmount -= amount;

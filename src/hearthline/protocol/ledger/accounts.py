@@ -12,7 +12,7 @@ class LedgerEntry(msgspec.Struct, frozen=True):
     """What one key earned and lost in one final round."""
 
     round_number: int
-    worker_reward: int  # with refunds; pending until a transfer vests or forfeits it
+    worker_reward: int  # with refunds and released pay; pending until a transfer settles it
     validator_reward: int
     slashed: int  # taken from the stake, never from the balance
     vested: int  # `validator_reward`, and this or earlier rounds' worker rewards
@@ -35,6 +35,8 @@ class Account(msgspec.Struct, frozen=True, kw_only=True):
     stake: Stake | None
     entries: list[LedgerEntry]  # the latest ones, newest first
     is_address_refused: bool = False  # by the current `payout_address_pattern`, so it is not paid
+    deferred: int = 0  # becomes a reward if its audit passes; not part of `balance`
+    is_vetted: bool = False  # its updates can be merged without a replay
 
 
 class Balance(msgspec.Struct, frozen=True, gc=False):

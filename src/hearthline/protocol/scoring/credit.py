@@ -21,7 +21,7 @@ from hearthline.protocol.scoring.measurements import (
     ZeroReason,
 )
 
-_NOISE_RATIO = 16  # of a typical gain to the least gain on the rows of the shard
+NOISE_RATIO = 16  # of a typical gain to the least gain on the rows of the shard
 _MIN_CREDIT_DIVISOR = 16  # of a typical credit to that of an honest update without gain
 
 _OPEN_ZERO_REASONS = {
@@ -104,7 +104,7 @@ def find_failed_test(
         return DeferralReason.NOT_FROM_SHARD
     # Without the shard test, only this tells noise, whose gain is positive half of the time.
     row_gain = measurement.gain + measurement.excess
-    helps_own_rows = min_excess is not None or row_gain * _NOISE_RATIO >= rules.reference_credit
+    helps_own_rows = min_excess is not None or row_gain * NOISE_RATIO >= rules.reference_credit
     has_gain = helps_own_rows and smooth_gain(measurement.gain, rules.gain_margin)
     return None if has_gain else DeferralReason.NO_GAIN
 

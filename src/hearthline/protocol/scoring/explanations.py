@@ -1,7 +1,9 @@
 """The sentences with which workers and operators are told a decision."""
 
+from hearthline.protocol.records import RoundHeader, UpdateResult
+from hearthline.protocol.scoring.credit import NOISE_RATIO, compute_min_excess
 from hearthline.protocol.scoring.decisions import DeferralReason, FallbackReason, NoWeightReason
-from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.scoring.measurements import LOSS_SCALE, ScoringRules, ZeroReason
 
 _HARMFUL = (
     "The update changes the model's predictions on held-out text far more than the reference "
@@ -60,9 +62,10 @@ def explain_zero(reason: ZeroReason) -> str:
     return _ZEROS[reason]
 
 
-def explain_deferral(reason: DeferralReason) -> str:
-    """Return why an update's pay is deferred, and what releases it."""
-    return f"{_DEFERRALS[reason]} It is paid once an audit of the key's deferred updates passes."
+def explain_deferral(reason: DeferralReason, detail: str = "") -> str:
+    """Return why an update's pay is deferred, with the measured `detail`, and what releases it."""
+    release = "It is paid once an audit of the key's deferred updates passes."
+    return " ".join(filter(None, (_DEFERRALS[reason], detail, release)))
 
 
 def explain_no_weight(reason: NoWeightReason) -> str:
@@ -73,3 +76,62 @@ def explain_no_weight(reason: NoWeightReason) -> str:
 def explain_fallback(reason: FallbackReason) -> str:
     """Return why a round merges only its replayed and its reference updates."""
     return _FALLBACKS[reason]
+
+
+def describe_fallback(header: RoundHeader) -> str | None:
+    """Return why the round of `header` fell back, with the operator's remedy if there is one."""
+    if (reason := header.fallback_reason) is None:
+        return None
+    text = f"Round {header.round_number} merged only replayed and reference updates. "
+    text += explain_fallback(reason)
+    if reason is FallbackReason.TOO_FEW_CONFIRMED:
+        text += (
+            " If this repeats, lower shard_sequence_count, raise commit_window_ms, or add or "
+            "restart validators."
+        )
+    return text
+
+
+def describe_limit(result: UpdateResult, rules: ScoringRules) -> str:
+    """Return the measured value that zeroed or deferred `result`, beside its limit, if any."""
+    reason, measurement = result.zero_reason or result.deferral_reason, result.measurement
+    if reason is None or measurement is None:
+        return ""
+    if measurement.norm == 0:
+        return "The update is all zeros: training did not change the adapter."
+    if measurement.norm > rules.max_update_norm:
+        return f"Measured norm: {measurement.norm} (maximum {rules.max_update_norm})."
+    if reason is ZeroReason.HARMFUL or reason is DeferralReason.HARMFUL:
+        value, limit = measurement.divergence / LOSS_SCALE, rules.max_divergence / LOSS_SCALE
+        return f"Measured divergence: {value:g} (maximum {limit:g})."
+    if reason is ZeroReason.NO_GAIN or reason is DeferralReason.NO_GAIN:
+        value, limit = measurement.gain / LOSS_SCALE, -rules.gain_margin / LOSS_SCALE
+        if value <= limit:
+            return f"Measured gain: {value:g} (needs over {limit:g})."
+        row_gain = (measurement.gain + measurement.excess) / LOSS_SCALE
+        limit = rules.reference_credit / NOISE_RATIO / LOSS_SCALE
+        return f"Measured gain on the shard: {row_gain:g} (minimum {limit:g})."
+    minimum = compute_min_excess(rules, measurement, result.commit.body.sequence_count)
+    is_shard_test = reason is ZeroReason.NOT_FROM_SHARD or reason is DeferralReason.NOT_FROM_SHARD
+    if is_shard_test and minimum is not None and measurement.excess < minimum:
+        value, limit = measurement.excess / LOSS_SCALE, minimum / LOSS_SCALE
+        return f"Measured excess gain on the shard: {value:g} (minimum {limit:g})."
+    return ""
+
+
+def explain_result(result: UpdateResult, header: RoundHeader, rules: ScoringRules | None) -> str:
+    """Return why `result` is a zero, is deferred or has no weight; else an empty text.
+
+    With `rules`, the text has the measured value and its limit.
+    """
+    detail = describe_limit(result, rules) if rules else ""
+    if result.zero_reason:
+        return f"{explain_zero(result.zero_reason)} {detail}".strip()
+    sentences = []
+    if result.deferral_reason:
+        sentences.append(f"Pay is deferred: {explain_deferral(result.deferral_reason, detail)}")
+    if result.no_weight_reason:
+        sentences.append(f"Not merged: {explain_no_weight(result.no_weight_reason)}")
+    if result.no_weight_reason is NoWeightReason.FALLBACK and header.fallback_reason:
+        sentences.append(explain_fallback(header.fallback_reason))
+    return " ".join(sentences)
