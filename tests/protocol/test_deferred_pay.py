@@ -1,5 +1,6 @@
 """An update that fails a statistical test is paid if, and only if, an audit of its claim passes."""
 
+import itertools
 from collections import Counter
 
 import pytest
@@ -182,3 +183,37 @@ def test_claim_that_a_lost_round_has_paid_is_not_released_again():
         study.run_round({})
     assert all(study.vested_amounts[key] + paid_amounts.get(key, 0) == claims[key] for key in KEYS)
     assert list_problems(study) == []
+
+
+def test_total_budget_keeps_room_for_honest_claims():
+    options = {"round_reward": 10**6, "total_budget": 25 * 10**5, "full_reward_worker_count": 30}
+    study = run_rounds([], **options)
+    study.pool.vet_workers(KEYS)
+    works = itertools.chain([DIVERGED_WORK], itertools.repeat(HONEST_WORK))
+    while not study.pool.machine.pool.get_stop_reason():
+        study.run_round(dict.fromkeys(KEYS, next(works)))
+    study.run_remaining_audits()
+    assert study.vested_amounts == sum_earned(study.records)
+    assert 15 * 10**5 < study.pool.machine.get_status().spent_amount <= 25 * 10**5
+    check_money(study)
+
+
+def test_claims_of_sybils_take_none_of_the_total_budget():
+    options = {"round_reward": 10**6, "total_budget": 35 * 10**5}
+    study = run_beside_sybils(60, 2, **options)
+    status = study.pool.machine.get_status()
+    assert status.spent_amount + status.deferred_amount > 35 * 10**5
+    assert study.pool.machine.pool.get_stop_reason() is None
+
+
+def test_flood_of_failed_tests_evicts_no_untested_claim(monkeypatch):
+    monkeypatch.setattr("hearthline.protocol.ledger.vesting.MAX_CLAIM_COUNT", 50)
+    study = run_rounds([HONEST_WORK])
+    pool, newcomers = study.pool, world.build_keys("newcomer", 30)
+    pool.propose_entry(entries.AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
+    record = study.run_round(dict.fromkeys([*newcomers, REFERENCE_KEY], HONEST_WORK))
+    assert record.header.deferred_count == len(newcomers)
+    study.run_round(dict.fromkeys(SYBILS, DIVERGED_COPY) | {REFERENCE_KEY: HONEST_WORK})
+    assert len(pool.machine.pool.vesting.claims) == 50
+    study.run_remaining_audits()
+    assert all(study.vested_amounts[key] == sum_earned([record])[key] for key in newcomers)

@@ -2,8 +2,9 @@
 
 import pytest
 
-from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy
+from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
 from devtools.simulation import world
+from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.simulation import create_pool
 
 
@@ -16,3 +17,20 @@ def test_no_key_vests_more_than_its_honest_updates_earned():
             honest_amounts[update.commit.key] += update.reward * (work is HONEST_WORK)
     study.run_remaining_audits()
     assert sum(study.vested_amounts[key] > honest_amounts[key] for key in keys) == 0
+
+
+def release_pay_of_newcomers(work):
+    """Return what vests for one round's `work` of six times as many keys as the reward covers."""
+    keys, newcomers = world.build_keys("worker", 10), world.build_keys("newcomer", 60)
+    training = TrainingConfig(shard_sequence_count=2048)  # so that the round replays none in time
+    study = PayStudy(create_pool(8, full_reward_worker_count=10, training=training))
+    study.pool.vet_workers(keys)
+    study.run_round(dict.fromkeys(keys, HONEST_WORK) | dict.fromkeys(newcomers, work))
+    study.run_remaining_audits()
+    return study.sum_vested(newcomers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="failed-test-avoids-dilution")
+def test_failing_a_test_on_purpose_does_not_raise_the_pay_of_trained_updates():
+    expected = release_pay_of_newcomers(HONEST_WORK)
+    assert release_pay_of_newcomers(Work(divergence_ratio=4.2)) <= expected

@@ -51,7 +51,7 @@ MAX_RETRY_DELAY = 27  # rounds
 MAX_AUDIT_BACKLOG_ROUNDS = 10  # with more pending audits, a key's awards share one
 MAX_BACKLOG_ACCOUNT_COUNT = 50_000  # pending accounts beyond the capacity; bounds a checkpoint
 
-MAX_CLAIM_COUNT = 50_000  # beyond it, the oldest claims of keys without other pay expire
+MAX_CLAIM_COUNT = 50_000  # beyond it, claims of keys without other pay expire, suspect ones first
 
 
 class Deferral(msgspec.Struct, frozen=True, gc=False):
@@ -243,7 +243,7 @@ class VestingLedger(msgspec.Struct):
         parameters, kept_keys = opening.parameters, {*proven_keys, *map(get_key, self.accounts)}
         oldest_round = opening.round_number - parameters.slot_retention_rounds
         has_dropped_dispute = False
-        for claim_id, claim in list(self.claims.items()):
+        for claim_id, claim in sorted(self.claims.items(), key=lambda item: not item[1].is_suspect):
             if claim.in_audit:
                 if claim.audit_target.round_number <= parameters.last_waived_round:
                     has_dropped_dispute |= claim.dispute is not None
@@ -253,6 +253,14 @@ class VestingLedger(msgspec.Struct):
                 if is_old or len(self.claims) > MAX_CLAIM_COUNT:
                     self.deferred_amount -= self.claims.pop(claim_id).amount
         return has_dropped_dispute
+
+    def sum_credible_claims(self, proven_keys: Set[PublicKey]) -> int:
+        """Return the deferred amount without the suspect claims that anyone can make for free."""
+        return sum(
+            claim.amount
+            for claim_id, claim in self.claims.items()
+            if not claim.is_suspect or get_key(claim_id) in proven_keys
+        )
 
     def describe_stalled_audits(self) -> str | None:
         """Return the remedy for the oldest audit that has stalled repeatedly, if there is one."""

@@ -323,12 +323,14 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
 def _advance_fallback(
     pool: PoolState, header: RoundHeader, body: RoundBody, disputed_keys: Set[PublicKey]
 ) -> None:
-    """Start a lasting fallback if a key with a disputed sample has not cleared itself."""
+    """Expire claims, and start a lasting fallback if a key with a disputed sample has failed."""
     if header.abandon_reason is not None:
         return
     accusers = (key for audit in body.audits for key in audit.false_accusers)
     pool.fallback.finish_round(has_reveals=header.reveal_count > 0, false_accusers=accusers)
-    has_failed = pool.vesting.expire_claims(body.opening, pool.established.list_proven_keys())
+    proven_keys = pool.established.list_proven_keys()
+    has_failed = pool.vesting.expire_claims(body.opening, proven_keys)
+    pool.progress.claimed_amount = pool.vesting.sum_credible_claims(proven_keys)
     failed_keys = (audit.target.shard.worker for audit in body.audits if not audit.is_passed)
     if has_failed or not disputed_keys.isdisjoint(failed_keys):
         pool.fallback.start_fallback(body.opening.parameters, FallbackReason.FAILED_AUDIT)

@@ -20,6 +20,7 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
     plateau_loss: int | None = None  # the loss at the last progress
     plateau_round_count: int = 0  # trained rounds since then; negative after `defer_plateau`
     reserved_amount: int = 0  # forfeits that may still be refunded
+    claimed_amount: int = 0  # deferred pay for which `total_budget` keeps room
     # `round_reward` less the payout, over all rounds. Released pay can make it negative.
     unspent_amount: int = 0
     # By key: pending amounts that the operator had paid out before a restore lost their audits.
@@ -71,18 +72,23 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
         """Return the most that the next round may pay. Up to half goes to released pay."""
         reward = parameters.round_reward
         reward -= min(max(0, -self.unspent_amount), reward // 2)
-        amount = self.limit_to_budget(parameters, self.reserved_amount + reward)
-        return max(0, amount - self.reserved_amount)
+        kept_amount = self.reserved_amount + self.claimed_amount
+        return max(0, self.limit_to_budget(parameters, kept_amount + reward) - kept_amount)
 
     def get_stop_reason(self, parameters: Parameters) -> str | None:
         """Return why the next round must not train, with the remedy, if it must not."""
         budget, loss = parameters.total_budget, self.loss
         expected_payout = max(1, min(self.last_payout, parameters.round_reward))
-        committed_amount = self.spent_amount + self.reserved_amount
+        committed_amount = self.spent_amount + self.reserved_amount + self.claimed_amount
         if budget and budget - committed_amount < expected_payout:
-            reserve = self.reserved_amount and f"{self.reserved_amount:,} is reserved for refunds, "
+            reserves = {"refunds": self.reserved_amount, "deferred pay": self.claimed_amount}
+            reserve = "".join(
+                f"{amount:,} is reserved for {name}, "
+                for name, amount in reserves.items()
+                if amount
+            )
             return (
-                f"{self.spent_amount:,} of total_budget ({budget:,}) is spent, {reserve or ''}and "
+                f"{self.spent_amount:,} of total_budget ({budget:,}) is spent, {reserve}and "
                 "the rest does not pay for another round; raise total_budget to continue"
             )
         if 0 < parameters.max_rounds <= self.trained_round_count:
