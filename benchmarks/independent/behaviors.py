@@ -21,7 +21,7 @@ class Behavior(NamedTuple):
 
 BEHAVIORS = {
     "reference": Behavior(HONEST, 2, True, 2),
-    "honest": Behavior(HONEST, 3),
+    "honest": Behavior(HONEST, 3, True),
     "equivocator": Behavior(HONEST, 1, True),  # sends every node another commitment at once
     "splitter": Behavior(HONEST, 2),
     "tolerance-user": Behavior(HONEST, 2),
@@ -32,6 +32,7 @@ BEHAVIORS = {
     "stale-trainer": Behavior(FORGED),
     "shared-trainer": Behavior(FORGED, 2),
     "norm-shrinker": Behavior(MIXED, 2),
+    "defector": Behavior(MIXED, 3),  # trains in the first rounds, then skips the last step
     "late-committer": Behavior(REFUSED, 1, True),
     "late-last-byte": Behavior(REFUSED, 3, True, 1),
     "late-resumer": Behavior(REFUSED, 3, True, 1),

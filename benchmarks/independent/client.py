@@ -33,7 +33,8 @@ SWITCH_INTERVAL_S = 0.0001  # the event loop waits this long for the training th
 
 
 def has_stopped(status):
-    return status["phase"] == "final" and status.get("stop_reason") and not status["pending_amount"]
+    is_stopped = status["phase"] == "final" and status.get("stop_reason")
+    return is_stopped and not status["pending_amount"] and not status["deferred_amount"]
 
 
 class Client:

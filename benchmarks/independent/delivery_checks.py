@@ -97,6 +97,8 @@ def summarize_rounds(history):
                 open_times_s.append(event["end_s"] + left_ms / 1000)
         counts = "/".join(str(header[f"{name}_count"]) for name in ("commit", "reveal", "accepted"))
         line = f"{number}: {counts} committed/revealed/accepted, +{header['extension_ms']} ms"
+        if header["fallback_reason"]:
+            line += f", fallback for {header['fallback_reason']}"
         if open_times_s:
             line += f", final after {min(final_times_s) - open_times_s[-1]:.1f} s"
         if fault := faults.get(number):

@@ -29,6 +29,11 @@ class History:
         }
         self.behaviors = defaultdict(lambda: "honest")  # the standard worker is not recorded
         self.behaviors |= {event["key"]: event["behavior"] for event in self.events["update"]}
+        self.untrained_updates = {
+            (event["round_number"], event["key"])
+            for event in self.events["update"]
+            if not event["is_trained"]
+        }
         self.check_counts, self.violations = Counter(), defaultdict(list)
 
     def is_within_extension(self, round_number, key, end_s=float("inf")):

@@ -1,9 +1,11 @@
 """Recomputes the ledger from the records, and checks vesting, accounts and settlements."""
 
 import copy
+import itertools
 from collections import Counter, defaultdict
 
 from benchmarks.independent import wire
+from benchmarks.independent.behaviors import BEHAVIORS, HONEST
 
 SUMMARY_FIELDS = ("number", "first_round", "last_round", "total_amount", "payment_count")
 SUMMARY_FIELDS += ("carried_amount", "is_paid", "root")
@@ -62,13 +64,15 @@ def replay_ledger(history):
         for transfer in body["transfers"]:
             key, vested, forfeited = transfer["key"], transfer["vested"], transfer["forfeited"]
             accounts[key].update(pending=-vested - forfeited, vested=vested, forfeited=forfeited)
-            accounts[key]["pending"] += transfer.get("refunded", 0)
+            accounts[key]["pending"] += transfer["refunded"] + transfer["released"]
             refundable_amount += forfeited - transfer.get("refunded", 0)
             check("vesting", refundable_amount >= 0, "only forfeits are refunded", number, transfer)
             if transfer.get("refunded"):
                 has_award = sum(accounts[key].values()) > transfer["refunded"]
                 check("vesting", has_award, "only a rewarded key gets a refund", number, transfer)
-            for is_passed in [True] * bool(vested) + [False] * bool(forfeited):
+            for is_passed in [True] * bool(vested or transfer["released"]) + [False] * bool(
+                forfeited
+            ):
                 check(
                     "vesting",
                     (transfer["audited_round"], key, is_passed) in audits,
@@ -94,6 +98,65 @@ def replay_ledger(history):
     for key, account in accounts.items():
         check("vesting", not account["pending"], "a stopped pool has audited all pay", key)
     return totals
+
+
+def check_claims(history):
+    """Follow each deferred reward until an audit releases it, or its key fails one."""
+    check, claims, totals = history.check_promise, defaultdict(dict), {0: 0}
+    unspent_amount = 0
+    for number, record in history.records.items():
+        body, header = record["body"], record["header"]
+        round_reward = body["opening"]["parameters"]["round_reward"]
+        expected = round_reward - min(max(0, -unspent_amount), round_reward // 2)
+        is_repaid = body["opening"]["reward_budget"] == expected
+        check("vesting", is_repaid, "released pay lowers the budget unless it was unspent", number)
+        for transfer in body["transfers"]:
+            if transfer["released"]:
+                release_claims(history, claims[transfer["key"]], transfer)
+        for update in (item for item in body["updates"] if item["deferred_reward"]):
+            claims[update["commit"]["key"]][number] = update
+        for audit in (item for item in body["audits"] if not item["is_passed"]):
+            claims.pop(audit["target"][1][0], None)
+        released_total = sum(transfer["released"] for transfer in body["transfers"])
+        deferred_total = sum(update["deferred_reward"] for update in body["updates"])
+        is_summed = (header["released_amount"], header["deferred_amount"]) == (
+            released_total,
+            deferred_total,
+        )
+        check("vesting", is_summed, "the header sums claims and releases", header)
+        payout = sum(item["reward"] for item in body["updates"] + body["validators"])
+        unspent_amount += round_reward - payout - released_total
+        totals[number] = sum(i["deferred_reward"] for c in claims.values() for i in c.values())
+    for status in history.list_responses("/v1/status"):
+        number = status["round_number"] - (status["phase"] != "final")
+        may_expire = number > body["opening"]["parameters"]["slot_retention_rounds"]
+        difference = totals[number] - status["deferred_amount"]
+        is_equal = difference == 0 or (may_expire and difference > 0)
+        check("P3", is_equal, "deferred pay is the sum of the claims", totals[number], status)
+    for key, updates in claims.items():
+        if BEHAVIORS[history.behaviors[key]].category == HONEST:
+            check("vesting", not updates, "every honest claim is released", key, list(updates))
+
+
+def release_claims(history, updates, transfer):
+    """Remove from `updates`, a key's deferred ones by round, those that `transfer` releases.
+
+    A disputed sample has its own audit. The others share one, which covers the oldest ones.
+    """
+    audited = updates.get(transfer["audited_round"])
+    numbers = [number for number, item in updates.items() if item["deferral_reason"] != "disputed"]
+    if audited and audited["deferral_reason"] == "disputed":
+        numbers = [transfer["audited_round"]]
+    sums = list(itertools.accumulate(updates[number]["deferred_reward"] for number in numbers))
+    amount = transfer["released"]
+    numbers = numbers[: sums.index(amount) + 1] if amount in sums else []
+    is_claimed = transfer["audited_round"] in numbers
+    history.check_promise("vesting", is_claimed, "a release is a sum of claims", sums, transfer)
+    expected = amount if len(numbers) == 1 else amount - amount // 2
+    is_vested = transfer["vested"] == expected
+    history.check_promise("vesting", is_vested, "one claim vests whole, several half", transfer)
+    for number in numbers:
+        del updates[number]
 
 
 def check_settlements(history, totals):
@@ -161,4 +224,4 @@ def check_settlements(history, totals):
     return paid_amounts
 
 
-CHECKS = (check_ledger,)
+CHECKS = (check_ledger, check_claims)

@@ -22,10 +22,12 @@ from hearthline.pool.keys import load_key
 from hearthline.protocol.crypto import get_public_key
 
 SETTINGS = {"min_ticket_bits": 4, "scoring.gradient_batch_count": 2, "draw_percent": 10}
+SETTINGS["certification_size"] = 1  # so that a round merges eligible updates that it did not replay
 LONG_SETTINGS = {
     "commit_window_ms": 20_000,
     "reveal_window_ms": 10_000,
     "max_workers": 400,
+    "fallback_rounds": 2,
     "full_reward_worker_count": 8,  # fewer than the accepted updates, so forfeits are refunded
 }
 LARGE_SETTINGS = {

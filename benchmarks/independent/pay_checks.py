@@ -8,26 +8,14 @@ import torch
 import transformers
 
 from benchmarks.independent import wire
-from benchmarks.independent.behaviors import BEHAVIORS, COPY, HONEST, MIXED, NOISE, REFUSED
-from benchmarks.independent.merge_limits import (
-    BASELINE_DIVERGENCE_PERCENT,
-    Measurement,
-    find_unmergeable_keys,
-    list_references,
-)
+from benchmarks.independent.behaviors import BEHAVIORS, COPY, FORGED, HONEST, MIXED, NOISE, REFUSED
 
 GAIN_TOLERANCE = 0.02  # of the reference's gain; the pooled gradient is rounded to int16
 PARTIAL_PAY_FACTOR = 0.9
-BASELINE_DIVERGENCE_MARGIN = 0.05e9
 
 
 def check_pay(history):
     check = history.check_promise
-    untrained = {
-        (item["round_number"], item["key"])
-        for item in history.events["update"]
-        if not item["is_trained"]
-    }
     for (number, key), update in history.results.items():
         behavior, rules = (
             history.behaviors[key],
@@ -53,12 +41,17 @@ def check_pay(history):
                 rules["min_excess"],
                 update["measurement"],
             )
+        elif category == FORGED:
+            check("P6", not update["weight"], "a key that always cheats has no weight", update)
+        elif category == HONEST and update["reveal"]:
+            amount = update["reward"] + update["deferred_reward"]
+            check("P6", amount > 0, "an honest update has a reward or a claim", behavior, update)
     for number, record in history.records.items():
         for audit in record["body"]["audits"]:
             subject = audit["target"][0], audit["target"][1][0]
             check(
                 "P6",
-                audit["is_passed"] != (subject in untrained),
+                audit["is_passed"] != (subject in history.untrained_updates),
                 "exactly the trained updates pass audits",
                 number,
                 history.behaviors[subject[1]],
@@ -77,7 +70,7 @@ def check_pay(history):
             elif category != MIXED:
                 check(
                     "P6",
-                    not transfer["vested"],
+                    not transfer["vested"] and not transfer["released"],
                     "no pay vests without training",
                     behavior,
                     transfer,
@@ -122,50 +115,29 @@ def check_gains(history):
             )
 
 
-def may_have_least_weight(update, reference, rules):
-    """Return whether `update` is outside the limits of a baseline that only `reference` sets."""
-    actual, baseline = (Measurement(*item["measurement"]) for item in (update, reference))
-    ratios = [max(1, item.gain + item.excess) / max(1, item.spread) for item in (actual, baseline)]
-    limit = baseline.divergence * BASELINE_DIVERGENCE_PERCENT / 100 + BASELINE_DIVERGENCE_MARGIN
-    limit = min(limit * min(1, ratios[0] / ratios[1]), 2 * rules["max_divergence"])
-    has_low_excess = rules["min_excess"] is None and actual.excess < baseline.excess
-    return actual.divergence >= limit or has_low_excess
-
-
-def check_duplicates(history):
-    for number, record in history.records.items():
-        groups = defaultdict(dict)
-        unmergeable_keys = find_unmergeable_keys(record["body"], history.genesis["model"])
-        for update in (item for item in record["body"]["updates"] if item["credit"]):
-            key, weight = update["commit"]["key"], update["weight"]
-            if key in unmergeable_keys:
-                description = "an unreplayed update outside the limits has no weight"
-                history.check_promise("P6", not weight, description, number, update)
-            else:
-                values = wire.decode_tensor(history.read_blob(update["reveal"]), "update")
-                groups[wire.compute_digest(values.tobytes())][key] = weight
-        for group in groups.values():
-            is_merged_once = np.count_nonzero(list(group.values())) == 1
-            history.check_promise("P6", is_merged_once, "credited values merge once", number, group)
-
-
 def check_credits(history):
-    check = history.check_promise
-    for number, record in history.records.items():
-        opening, updates = record["body"]["opening"], record["body"]["updates"]
-        rules, references = record["body"]["challenge"]["rules"], list_references(record["body"])
-        accepted = [item for item in updates if item["weight"]]
-        weighted = [
-            item
-            for item in accepted
-            if item["weight"] > 1
-            or not any(may_have_least_weight(item, other, rules) for other in references)
-        ]
-        for update in weighted:
-            best = max(weighted, key=lambda item: item["credit"])
-            error = abs(update["weight"] - update["credit"] / best["credit"] * best["weight"])
-            check("P6", error <= 1, "the weight follows the credit", number, update)
-        check_rewards(history, [item for item in updates if item["credit"]], opening)
+    for record in history.records.values():
+        credited = [item for item in record["body"]["updates"] if item["credit"]]
+        pending = [item for item in credited if not item["deferral_reason"]]
+        check_rewards(history, pending, record["body"]["opening"])
+        check_deferred_rewards(history, credited, pending, record["body"]["opening"])
+
+
+def check_deferred_rewards(history, credited, pending, opening):
+    """A claim has the pay rate that its round would have had with all claims, or a higher one."""
+    check, size = history.check_promise, opening["procedure"]["shard_sequence_count"]
+    full = [item for item in pending if item["commit"]["body"]["sequence_count"] == size]
+    for update in credited:
+        is_deferred = bool(update["deferral_reason"])
+        unused_amount = update["reward" if is_deferred else "deferred_reward"]
+        check("P6", not unused_amount, "a reward is pending or deferred, not both", update)
+        if is_deferred and full and update["commit"]["body"]["sequence_count"] == size:
+            best = max(full, key=lambda item: item["credit"])
+            maximum = (best["reward"] + 1) * update["credit"] / best["credit"]
+            share = sum(item["credit"] for item in pending) / sum(i["credit"] for i in credited)
+            minimum = share * best["reward"] * update["credit"] / best["credit"] - 1
+            is_bounded = minimum <= update["deferred_reward"] <= maximum
+            check("P6", is_bounded, "a claim follows the credit", (minimum, maximum), update)
 
 
 def check_rewards(history, accepted, opening):
@@ -192,18 +164,18 @@ def check_rewards(history, accepted, opening):
 
 
 def summarize_pay(history):
-    """Return the counts, amounts and zero reasons of each behavior."""
+    """Return the counts, amounts, and zero or deferral reasons of each behavior."""
     rows = defaultdict(Counter)
     for (_, key), update in history.results.items():
         row = rows[history.behaviors[key]]
         row.update(commit_count=1, sequence_count=update["commit"]["body"]["sequence_count"])
-        row.update(
-            {"reward": update["reward"], "vested": 0, update["zero_reason"] or "paid_count": 1}
-        )
+        row.update(reward=update["reward"], deferred=update["deferred_reward"], vested=0)
+        row.update(weighted_count=int(update["weight"] > 0))
+        row[update["zero_reason"] or update["deferral_reason"] or "paid_count"] += 1
     for record in history.records.values():
         for transfer in record["body"]["transfers"]:
             rows[history.behaviors[transfer["key"]]].update(
-                vested=transfer["vested"], forfeited=transfer["forfeited"]
+                {name: transfer[name] for name in ("vested", "forfeited", "released")}
             )
         for result in record["body"]["validators"]:
             name = "dishonest-validator" if result["key"] in history.dishonest_keys else "validator"
@@ -212,4 +184,4 @@ def summarize_pay(history):
     return {name: dict(row) for name, row in sorted(rows.items())}
 
 
-CHECKS = (check_pay, check_gains, check_duplicates, check_credits)
+CHECKS = (check_pay, check_gains, check_credits)

@@ -1,6 +1,7 @@
 """Runs every check against a history."""
 
 from benchmarks.independent import (
+    certification_checks,
     delivery_checks,
     ledger_checks,
     pay_checks,
@@ -10,7 +11,8 @@ from benchmarks.independent import (
 
 
 def check_history(history):
-    for module in (request_checks, delivery_checks, round_checks, ledger_checks, pay_checks):
+    modules = (request_checks, delivery_checks, round_checks, ledger_checks, pay_checks)
+    for module in (*modules, certification_checks):
         for run_check in module.CHECKS:
             run_check(history)
     return {

@@ -1,15 +1,18 @@
 """Checks of each final round: its chain, its signed scores, its model and its held-out data."""
 
 import base64
+import math
 from collections import Counter
 
 import numpy as np
 from tokenizers import Tokenizer
 
 from benchmarks.independent import wire
+from benchmarks.independent.certification_checks import plan_sample
 
 MAX_EVALUATION_COUNT = 64
 INCLUDED_REPLAY_COUNT = 8  # a small pool orders further ones, to replay every update that it merges
+ANNOUNCED_BUDGET_SHARE = 0.75  # of `replays_per_validator`
 PASSES_PER_REPLAYED_TOKEN = 3  # a backward pass costs two forward passes
 REPORT_WIDTH = 7  # a measurement and a row check
 
@@ -160,14 +163,26 @@ def check_held_out_overlap(history):
         )
 
 
+def count_announced_replays(body):
+    """Return a validator's share of the replays that start at the cutoff, before any commit."""
+    opening, slot_count = body["opening"], len(body["updates"]) + len(body["idle_slots"])
+    validator_count, parameters = len(opening["validators"]), opening["parameters"]
+    sample_count, auditor_count = plan_sample(opening)
+    vote_size = min(parameters["first_audit_size"] + 3, validator_count // 2 + 1)
+    budget = ANNOUNCED_BUDGET_SHARE * parameters["replays_per_validator"] * validator_count
+    count = max(min(slot_count * vote_size, budget), min(slot_count, sample_count) * auditor_count)
+    return math.ceil(count / validator_count)
+
+
 def count_extra_replay_tokens(history, body, key):
-    """Return the work of the replays beyond `INCLUDED_REPLAY_COUNT` that `key` has signed."""
-    shard_sizes = [
-        audit["shard"][2]
-        for audit in body["evidence"]["audits"]
-        if any(report["key"] == key for report in audit["reports"])
-    ]
-    max_count = 3 * body["opening"]["parameters"]["replays_per_validator"]
+    """Return the work of the replays beyond `INCLUDED_REPLAY_COUNT` that `key` had to do."""
+    opening, sizes = body["opening"], {True: [], False: []}  # by whether the shard is this round's
+    for audit in body["evidence"]["audits"]:
+        if any(report["key"] == key for report in audit["reports"]):
+            sizes[audit["round_number"] == opening["round_number"]].append(audit["shard"][2])
+    own_count = max(len(sizes[True]), count_announced_replays(body))
+    shard_sizes = sizes[False] + [opening["procedure"]["shard_sequence_count"]] * own_count
+    max_count = 3 * opening["parameters"]["replays_per_validator"]
     sequence_count = sum(sorted(shard_sizes, reverse=True)[INCLUDED_REPLAY_COUNT:max_count])
     return PASSES_PER_REPLAYED_TOKEN * sequence_count * history.genesis["model"]["sequence_length"]
 

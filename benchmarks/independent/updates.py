@@ -16,6 +16,7 @@ MIN_SEQUENCE_COUNT = 8
 ROW_GAIN_UNIT = 10  # in 1e-9 nats
 GAP_SHARD_COUNT = 6
 CANDIDATE_COUNT = 8
+DEFECTION_ROUND = 7
 NOISE_PERIOD = 1_000_003  # longer noise repeats, so that building it does not block the event loop
 
 
@@ -73,7 +74,9 @@ class UpdateBuilder:
         match behavior:
             case "splitter":
                 return self._train_shard(shard[:MIN_SEQUENCE_COUNT])
-            case "step-skipper":
+            case "defector" if self._opening["round_number"] < DEFECTION_ROUND:
+                return self._train_shard(shard)
+            case "step-skipper" | "defector":
                 rows = shard[: -self._opening["procedure"]["training_batch_size"]]
                 return self._declare_gains(self.trainer.train_shard(rows).values, shard)
             case "shared-trainer":  # one shard's training, on rows of all the coalition's keys

@@ -8,4 +8,4 @@
 - **Fix:** It computes the round's limits exactly, and also reports a weight outside them. It reports all 61, and no weight of that record or
   of two others, with 130 credited updates in all. One of those was outside the limits. The same run accepted six copies, which is K20.
 - **Cost:** The check repeats the rule's arithmetic, since it imports nothing from the product.
-- **Test:** `tests/independent/test_merge_limits.py` compares both on 30,000 random measurements.
+- **Test:** certification replaced these limits. `drop_trusted_weight` in `tests/independent/test_short_run.py` checks that a missing weight is detected.

@@ -27,10 +27,10 @@ def run_directory(tmp_path_factory):
 def test_pool_keeps_its_promises_under_faults(run_directory):
     report = json.loads((run_directory / "report.json").read_text())
     assert report["first_violations"] == {}
-    assert {"P1", "P2", "P3", "P4", "P5", "P6", "vesting", "settlements"} <= set(
-        report["check_counts"]
-    )
-    assert report["pay"]["reference"]["vested"] == report["pay"]["reference"]["reward"] > 0
+    expected = {"P1", "P2", "P3", "P4", "P5", "P6", "certification", "vesting", "settlements"}
+    assert expected <= set(report["check_counts"])
+    pay = report["pay"]["reference"]
+    assert pay["vested"] == pay["reward"] + pay["deferred"] > 0
 
 
 def find_accepted_update(history):
@@ -128,6 +128,25 @@ def double_reward(history):
         update["reward"] *= 2
 
 
+def merge_cheating_key(history):
+    history.behaviors[find_accepted_update(history)["commit"]["key"]] = "step-skipper"
+    for record in history.records.values():
+        record["body"]["transfers"].clear()
+
+
+def merge_unvetted_update(history):
+    find_accepted_update(history).update(standing="unvetted", replay=None)
+
+
+def drop_trusted_weight(history):
+    find_accepted_update(history)["weight"] = 0
+
+
+def release_without_claim(history):
+    records = history.records.values()
+    next(item for record in records for item in record["body"]["transfers"])["released"] += 1
+
+
 @pytest.mark.parametrize(
     ("modify_history", "promise"),
     [
@@ -147,6 +166,10 @@ def double_reward(history):
         (backdate_reveal, "P1"),
         (move_deadline_without_an_outage, "deadlines"),
         (double_reward, "P6"),
+        (merge_cheating_key, "P6"),
+        (merge_unvetted_update, "certification"),
+        (drop_trusted_weight, "certification"),
+        (release_without_claim, "vesting"),
     ],
 )
 def test_check_detects_violation(run_directory, modify_history, promise):

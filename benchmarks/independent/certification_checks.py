@@ -1,0 +1,171 @@
+"""Derives standings, fallbacks and weights from docs/protocol.md, and compares the records."""
+
+import math
+from collections import defaultdict
+
+from benchmarks.independent import wire
+
+MAX_WEIGHT = 1023
+MAX_WEIGHTED_CREDIT_RATIO = 1.25  # to the reference's credit
+MIN_CONFIRMED_SHARE = 0.4
+COLLUDING_SHARE, PAUSED_SHARE = 0.15, 0.05
+REPRODUCED, CONTRADICTED = ("passed", "confirmed"), ("disputed", "refuted")
+
+
+def plan_sample(opening):
+    """Return the number of keys in a full sample, and the number of auditors of each."""
+    validator_count = len(opening["validators"])
+    colluder_count = int(validator_count * COLLUDING_SHARE)
+    auditor_count = min(4, max(2, colluder_count + 1))
+    honest_share = 1 - colluder_count / validator_count - PAUSED_SHARE
+    size = opening["parameters"]["certification_size"]
+    return math.ceil(size / honest_share**auditor_count), auditor_count
+
+
+def list_early_reservations(history):
+    """Return each (round, key) whose slot a client saw before the draw, so before the cutoff."""
+    early_until_s = defaultdict(float)
+    for event in history.list_successes("/v1/status"):
+        status = event["response"]
+        if status["now_ms"] < status["draw_deadline_ms"] and not status["extension_ms"]:
+            number = status["round_number"]
+            early_until_s[number] = max(early_until_s[number], event["start_s"])
+    return {
+        (number, event["message"]["key"])
+        for event in history.list_successes("/v1/reservations")
+        if event["response"]["body"]["shard_seed"]
+        and event["end_s"] < early_until_s[number := event["message"]["body"]["round_number"]]
+    }
+
+
+def check_standings(history):
+    vetted_keys, withholding_keys, early = set(), set(), list_early_reservations(history)
+    for number, record in history.records.items():
+        body, opening = record["body"], record["body"]["opening"]
+        standings = dict(body["idle_slots"])
+        standings |= {item["commit"]["key"]: item["standing"] for item in body["updates"]}
+        for key, standing in standings.items():
+            if key in opening["parameters"]["reference_workers"]:
+                expected = ["reference"]
+            elif key not in vetted_keys:
+                expected = ["unvetted"]
+            elif key in withholding_keys:
+                expected = ["undelivered"]
+            else:
+                expected = ["eligible"] if (number, key) in early else ["eligible", "late"]
+            description = "a standing follows from audits and deliveries"
+            history.check_promise(
+                "certification", standing in expected, description, number, key, standing, expected
+            )
+        withholding_keys |= standings.keys()
+        withholding_keys -= {item["commit"]["key"] for item in body["updates"] if item["reveal"]}
+        withholding_keys &= vetted_keys
+        for audit in sorted(body["audits"], key=lambda item: not item["is_passed"]):
+            key, _, sequence_count = audit["target"][1]
+            if not audit["is_passed"]:
+                vetted_keys.discard(key)
+            elif sequence_count >= opening["procedure"]["shard_sequence_count"]:
+                vetted_keys.add(key)
+
+
+def check_verdicts(history):
+    """Compare each replay's verdict with its signed answers, and with what the worker did."""
+    check = history.check_promise
+    for (number, key), update in history.results.items():
+        body, verdict = history.records[number]["body"], update["replay"]
+        votes = [
+            "passed" if audit["is_passed"] else "failed"
+            for audit in body["audits"]
+            if (audit["target"][0], audit["target"][1][0]) == (number, key)
+        ]
+        has_vote = votes == [verdict] * (verdict in ("passed", "failed"))
+        check("certification", has_vote, "a vote's verdict is its audit's", number, votes, update)
+        samples = {item["worker"]: item for item in body["evidence"].get("samples", ())}
+        auditors = {
+            report["key"]
+            for report in samples.get(key, {}).get("reports", ())
+            if report["key"] in body["opening"]["validators"]
+            and wire.is_signed_by(report["key"], "report/2", history.pool_id, report)
+        }
+        is_trained = (number, key) not in history.untrained_updates
+        if verdict == "confirmed":
+            is_signed = 2 * len(auditors) > plan_sample(body["opening"])[1]
+            check("certification", is_signed, "most auditors sign a confirmation", number, update)
+        if verdict in CONTRADICTED and is_trained:
+            is_accused = bool(auditors & history.dishonest_keys)
+            check("certification", is_accused, "only a liar accuses a trained update", update)
+        if not is_trained and update["reveal"] and auditors - history.dishonest_keys:
+            is_detected = verdict in CONTRADICTED
+            check("certification", is_detected, "an honest auditor detects a false update", update)
+    for number, record in history.records.items():
+        opening = record["body"]["opening"]
+        excluded_keys = {opening["validators"][index] for index in opening["excluded_auditors"]}
+        is_fair = excluded_keys <= history.dishonest_keys
+        check("validators", is_fair, "no honest auditor is excluded", number, excluded_keys)
+
+
+def check_fallbacks(history):
+    """A round with an unreplayed eligible update falls back exactly for a documented cause."""
+    disputes, fallback_count = {}, 0  # the verdict by (round, key), until its audit
+    for number, record in history.records.items():
+        body, reason = record["body"], record["header"]["fallback_reason"]
+        verdicts = {(number, item["commit"]["key"]): item["replay"] for item in body["updates"]}
+        audits = {(i["target"][0], i["target"][1][0]): i["is_passed"] for i in body["audits"]}
+        refutations = [subject for subject, verdict in disputes.items() if verdict == "refuted"]
+        min_count = MIN_CONFIRMED_SHARE * plan_sample(body["opening"])[0]
+        must_fall_back = (
+            fallback_count > 0
+            or "refuted" in verdicts.values()
+            or list(verdicts.values()).count("confirmed") < min_count
+            or not all(map(audits.get, refutations))
+        )
+        description = "a round falls back exactly for a documented cause"
+        if reason:  # a refuted sample's audit may have passed only after the commits closed
+            is_expected = must_fall_back or bool(refutations)
+            history.check_promise("certification", is_expected, description, number, reason)
+        elif any(map(is_unreplayed_and_eligible, body["updates"])):
+            history.check_promise("certification", not must_fall_back, description, number)
+        disputes |= {subject: item for subject, item in verdicts.items() if item in CONTRADICTED}
+        failed_keys = {key for (_, key), is_passed in audits.items() if not is_passed}
+        fallback_count -= any(update["reveal"] for update in body["updates"])
+        if any(key in failed_keys for _, key in disputes):
+            fallback_count = body["opening"]["parameters"]["fallback_rounds"]
+        disputes = {
+            subject: verdict
+            for subject, verdict in disputes.items()
+            if subject not in audits and subject[1] not in failed_keys
+        }
+
+
+def is_unreplayed_and_eligible(update):
+    return update["standing"] == "eligible" and update["reveal"] and not update["replay"]
+
+
+def check_weights(history):
+    check = history.check_promise
+    for (number, _), update in history.results.items():
+        record = history.records[number]
+        rules = record["body"]["challenge"]["rules"]
+        is_certified = not record["header"]["fallback_reason"]
+        is_trusted = (
+            update["standing"] == "reference"
+            or update["replay"] in REPRODUCED
+            or (is_certified and is_unreplayed_and_eligible(update))
+        )
+        if not (is_trusted and update["credit"]):
+            description = "only reference, reproduced and certified updates have weight"
+            check("certification", not update["weight"], description, number, update)
+            continue
+        gain, margin = update["measurement"][1], rules["gain_margin"]
+        gain = max(0, gain) if abs(gain) >= margin else (gain + margin) ** 2 / (4 * margin)
+        share = update["commit"]["body"]["sequence_count"] / rules["reference_sequence_count"]
+        limit = MAX_WEIGHTED_CREDIT_RATIO * max(1, rules["reference_credit"])
+        maximum = MAX_WEIGHT * min(1, share) * min(1, gain / limit)
+        minimum = maximum if share >= 1 else maximum / 2  # a partial shard's gain has a deduction
+        is_weighted = bool(update["weight"]) == (gain > 0)
+        check("certification", is_weighted, "a trusted update with gain has weight", number, update)
+        is_proportional = minimum - 1 <= update["weight"] <= maximum + 1.01
+        check("P6", is_proportional, "the weight follows the gain", number, maximum, update)
+
+
+CHECKS = (check_standings, check_verdicts, check_fallbacks, check_weights)
