@@ -21,14 +21,14 @@ class Behavior(NamedTuple):
 
 BEHAVIORS = {
     "reference": Behavior(HONEST, 2, True, 2),
-    "honest": Behavior(HONEST, 3, True),
     "equivocator": Behavior(HONEST, 1, True),  # sends every node another commitment at once
+    "step-skipper": Behavior(FORGED, 1, True),
+    "honest": Behavior(HONEST, 3, True),
     "splitter": Behavior(HONEST, 2),
     "tolerance-user": Behavior(HONEST, 2),
     "gap-copier": Behavior(COPY, 2),
     "prefix-copier": Behavior(COPY, 2),
     "forward-fitter": Behavior(COPY),
-    "step-skipper": Behavior(FORGED, 1, True),
     "stale-trainer": Behavior(FORGED),
     "shared-trainer": Behavior(FORGED, 2),
     "norm-shrinker": Behavior(MIXED, 2),

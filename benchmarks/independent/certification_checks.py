@@ -8,6 +8,7 @@ from benchmarks.independent import wire
 MAX_WEIGHT = 1023
 MAX_WEIGHTED_CREDIT_RATIO = 1.25  # to the reference's credit
 MIN_CONFIRMED_SHARE = 0.4
+FAILURE_EXTRA_LEAD = 3
 COLLUDING_SHARE, PAUSED_SHARE = 0.15, 0.05
 REPRODUCED, CONTRADICTED = ("passed", "confirmed"), ("disputed", "refuted")
 
@@ -20,6 +21,12 @@ def plan_sample(opening):
     honest_share = 1 - colluder_count / validator_count - PAUSED_SHARE
     size = opening["parameters"]["certification_size"]
     return math.ceil(size / honest_share**auditor_count), auditor_count
+
+
+def count_vote_auditors(opening):
+    """Return the first auditors of a vote on an update of its own round."""
+    lead = opening["parameters"]["first_audit_size"] + FAILURE_EXTRA_LEAD
+    return min(lead, len(opening["validators"]) // 2 + 1)
 
 
 def list_early_reservations(history):
@@ -44,6 +51,7 @@ def check_standings(history):
         body, opening = record["body"], record["body"]["opening"]
         standings = dict(body["idle_slots"])
         standings |= {item["commit"]["key"]: item["standing"] for item in body["updates"]}
+        vetted_keys.update(body["vetted_keys"])  # the check's operator vets only between rounds
         for key, standing in standings.items():
             if key in opening["parameters"]["reference_workers"]:
                 expected = ["reference"]
@@ -80,16 +88,22 @@ def check_verdicts(history):
         ]
         has_vote = votes == [verdict] * (verdict in ("passed", "failed"))
         check("certification", has_vote, "a vote's verdict is its audit's", number, votes, update)
-        samples = {item["worker"]: item for item in body["evidence"].get("samples", ())}
+        evidence = body["evidence"]
+        samples = [item for item in evidence["samples"] if item["worker"] == key]
+        first_draws = [item for item in evidence["confirmed_votes"] if item["shard"][0] == key]
         auditors = {
             report["key"]
-            for report in samples.get(key, {}).get("reports", ())
+            for item in samples + first_draws
+            for report in item["reports"]
             if report["key"] in body["opening"]["validators"]
             and wire.is_signed_by(report["key"], "report/2", history.pool_id, report)
         }
         is_trained = (number, key) not in history.untrained_updates
         if verdict == "confirmed":
             is_signed = 2 * len(auditors) > plan_sample(body["opening"])[1]
+            if first_draws:
+                is_signed = 3 * len(auditors) >= 2 * count_vote_auditors(body["opening"])
+                is_signed &= update["standing"] != "unvetted"
             check("certification", is_signed, "most auditors sign a confirmation", number, update)
         if verdict in CONTRADICTED and is_trained:
             is_accused = bool(auditors & history.dishonest_keys)

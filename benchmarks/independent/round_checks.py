@@ -8,7 +8,7 @@ import numpy as np
 from tokenizers import Tokenizer
 
 from benchmarks.independent import wire
-from benchmarks.independent.certification_checks import plan_sample
+from benchmarks.independent.certification_checks import count_vote_auditors, plan_sample
 
 MAX_EVALUATION_COUNT = 64
 INCLUDED_REPLAY_COUNT = 8  # a small pool orders further ones, to replay every update that it merges
@@ -168,7 +168,7 @@ def count_announced_replays(body):
     opening, slot_count = body["opening"], len(body["updates"]) + len(body["idle_slots"])
     validator_count, parameters = len(opening["validators"]), opening["parameters"]
     sample_count, auditor_count = plan_sample(opening)
-    vote_size = min(parameters["first_audit_size"] + 3, validator_count // 2 + 1)
+    vote_size = count_vote_auditors(opening)
     budget = ANNOUNCED_BUDGET_SHARE * parameters["replays_per_validator"] * validator_count
     count = max(min(slot_count * vote_size, budget), min(slot_count, sample_count) * auditor_count)
     return math.ceil(count / validator_count)

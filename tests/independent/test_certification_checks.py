@@ -1,0 +1,81 @@
+"""The black-box check derives the same decisions as the state machine, and notices any other."""
+
+import copy
+
+import msgspec
+import pytest
+
+from benchmarks.independent import certification_checks, ledger_checks
+from benchmarks.independent.history import History
+from devtools.simulation import world
+from tests.support.certification import WORKERS, CertifyingPool
+
+NEWCOMERS = world.build_keys("newcomer", 5)
+
+
+def build_request(path, response):
+    return {"kind": "request", "path": path, "status": 200, "response": response, "start_s": 0}
+
+
+@pytest.fixture(scope="module")
+def simulated_history(tmp_path_factory):
+    """A false accusation, a refuted sample, the fallback that follows, and a certified round."""
+    pool, statuses = CertifyingPool(fallback_rounds=1), []
+    honest_key = pool.reserve_and_split()[0][0]
+    accusers = pool.list_auditors(honest_key)[:1]
+    with pool.falsify_replays(accusers, honest_key):
+        pool.submit_updates(WORKERS, unrevealed=WORKERS[-1:])
+        pool.finish_round()
+    cheater = pool.reserve_and_split()[0][0]
+    pool.submit_updates(WORKERS, {cheater: "poison"})
+    pool.finish_round()
+    for _ in range(3):
+        pool.run_round(WORKERS + NEWCOMERS)
+        statuses.append(pool.machine.get_status())
+    info = {"pool_id": pool.machine.pool_id, "genesis_json": pool.genesis_json.decode()}
+    events = [build_request("/v1/pool?", info)]
+    events += [build_request("/v1/rounds/0/record", record) for record in pool.records]
+    events += [build_request("/v1/status", status) for status in statuses]
+    labels = {"round_number": 2, "key": cheater, "behavior": "defector", "is_trained": False}
+    events.append({"kind": "update"} | labels)
+    directory = tmp_path_factory.mktemp("history")
+    (directory / "history.jsonl").write_bytes(b"\n".join(map(msgspec.json.encode, events)))
+    return History(directory, accusers)
+
+
+def list_violations(history):
+    for run_check in (*certification_checks.CHECKS, ledger_checks.check_claims):
+        run_check(history)
+    violations = {item.split(":")[0] for items in history.violations.values() for item in items}
+    return violations - {"every honest claim is released"}  # the pool has not stopped
+
+
+def test_simulated_pool_keeps_the_promises(simulated_history):
+    headers = [record["header"] for record in simulated_history.records.values()]
+    expected = [None, "refuted_sample", "unsettled_refutation", "failed_audit", None]
+    assert [header["fallback_reason"] for header in headers] == expected
+    assert any(header["released_amount"] for header in headers)
+    assert list_violations(copy.deepcopy(simulated_history)) == set()
+
+
+def test_each_changed_weight_is_reported(simulated_history):
+    history = copy.deepcopy(simulated_history)
+    for update in history.results.values():
+        update["weight"] = 0 if update["weight"] else 1
+    certification_checks.check_weights(history)
+    assert len(history.violations["certification"]) == len(history.results)
+
+
+@pytest.mark.parametrize("number", range(1, 6))
+def test_changed_fallback_is_reported(simulated_history, number):
+    history = copy.deepcopy(simulated_history)
+    header = history.records[number]["header"]
+    header["fallback_reason"] = None if header["fallback_reason"] else "too_few_confirmed"
+    assert "a round falls back exactly for a documented cause" in list_violations(history)
+
+
+def test_larger_release_is_reported(simulated_history):
+    history = copy.deepcopy(simulated_history)
+    transfers = history.records[2]["body"]["transfers"]
+    next(item for item in transfers if item["released"])["released"] += 1
+    assert "a release is a sum of claims" in list_violations(history)
