@@ -1,5 +1,6 @@
 """A recorded history, and the tally of the checks against it."""
 
+import functools
 import json
 import re
 from collections import Counter, defaultdict
@@ -29,12 +30,13 @@ class History:
         }
         self.behaviors = defaultdict(lambda: "honest")  # the standard worker is not recorded
         self.behaviors |= {event["key"]: event["behavior"] for event in self.events["update"]}
-        self.untrained_updates = {
-            (event["round_number"], event["key"])
-            for event in self.events["update"]
-            if not event["is_trained"]
-        }
         self.check_counts, self.violations = Counter(), defaultdict(list)
+
+    @functools.cached_property
+    def untrained_updates(self):
+        """The (round number, key) of each update that is not the procedure's result."""
+        events = (event for event in self.events["update"] if not event["is_trained"])
+        return {(event["round_number"], event["key"]) for event in events}
 
     def is_within_extension(self, round_number, key, end_s=float("inf")):
         """Return whether `key` missed a deadline by `end_s` that an outage then moved."""
