@@ -32,8 +32,16 @@ from hearthline.protocol.pool_state import decode_state
 KEY_SHARES = (0.01, 0.1, 0.3)
 CHEATING_SHARES = (0.001, 0.002, 0.003, 0.005, 0.007, 0.01, 0.015, 0.025, 0.05)
 SAMPLE_STRATEGIES = ("contradict_samples", "refute_samples", "ignore_samples", "falsify_audits")
-# Validators and workers. The first of each pair of rounds is covered by its replays.
-DELAY_SIZES = ((12, 8), (12, 500), (40, 20), (40, 2000), (400, 200), (400, 20_000))
+# Validators, workers and shard size. A round that its replays cover can wait for them, so it has
+# shards as long as `init` chooses: a replay takes up to 29 s.
+DELAY_SIZES = (
+    (12, 8, 384),
+    (12, 500, 64),
+    (40, 20, 384),
+    (40, 2000, 64),
+    (400, 60, 384),
+    (400, 20_000, 64),
+)
 
 
 def create_pool(options, validator_count, seed, **overrides):
@@ -145,7 +153,7 @@ def measure_round(options, size, strategy, seed):
     arguments = (
         f"--validators {size[0]} --workers {size[1]} --colluding {colluder_count / size[0]} "
         f"--election-ms 0 --storage-nodes {max(3, size[1] // 100)} "
-        f"--shard-sequences {options.shard_sequences}"
+        f"--shard-sequences {size[2]}"
     )
     round_options = simulate_rounds.build_parser().parse_args(arguments.split())
     pool, record = simulate_rounds.run_rounds(round_options, strategy or "mixed", seed)
@@ -192,7 +200,6 @@ def main():
     parser.add_argument("--cheating-share", type=float, default=0.005, help="of weight")
     parser.add_argument("--weight-ratio", type=float, default=1.5, help="false to mean; of model")
     parser.add_argument("--strategies", nargs="+", default=list(STRATEGIES), choices=STRATEGIES)
-    parser.add_argument("--shard-sequences", type=int, default=64, help="of delay")
     parser.add_argument("--repeats", type=int, default=3, help="of delay")
     parser.add_argument("--seed", type=int, default=1000)
     parser.add_argument("--processes", type=int, default=4)

@@ -37,6 +37,8 @@ def draw_workers(arguments, round_number, vested_keys, rng):
     newcomer_count = (round_number - arguments.newcomer_round) // NEWCOMER_INTERVAL_ROUNDS + 1
     for key in world.build_keys("newcomer", min(NEWCOMER_COUNT, max(0, newcomer_count))):
         yield key, "honest-newcomers", "update"
+    for key in world.build_keys(f"noise-{round_number}", arguments.noise):
+        yield key, "noise-new-keys", "false-row"
     scale = (1 - arguments.honest) / (1 - STRATEGIES["honest"][0])
     for name, (default_share, probability) in STRATEGIES.items():
         share = arguments.honest if name == "honest" else scale * default_share
@@ -75,6 +77,7 @@ def main():
     parser.add_argument("--honest", type=float, default=STRATEGIES["honest"][0], help="key share")
     parser.add_argument("--replays", type=int, default=8, help="default shards allow 2")
     parser.add_argument("--newcomer-round", type=int, default=10**6, help="from which keys join")
+    parser.add_argument("--noise", type=int, default=0, help="new keys per round that fail a test")
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     parameters = Parameters(
@@ -89,15 +92,17 @@ def main():
     rng = random.Random(arguments.seed)
     totals, strategies, first_rounds, waits = defaultdict(Counter), {}, {}, {}
     vesting_rounds, intervals = {}, {}
-    number = ejected_count = 0
-    while (number := number + 1) <= arguments.rounds or pool.machine.get_status().pending_amount:
+    number, ejected_count, colluders = 0, 0, frozenset()
+    while (number := number + 1) <= arguments.rounds or pool.machine.pool.vesting.needs_audits:
         workers = (
             list(draw_workers(arguments, number, waits, rng)) if number <= arguments.rounds else []
         )
         strategies |= {key: name for key, name, _ in workers}
         contents = {key: content for key, _, content in workers}
         active = pool.machine.pool.get_active_validators()
-        colluders = frozenset(rng.sample(active, round(arguments.colluding * len(active))))
+        colluders = colluders.intersection(active)
+        count = max(0, round(arguments.colluding * len(active)) - len(colluders))
+        colluders |= frozenset(rng.sample([key for key in active if key not in colluders], count))
         allies = frozenset(key for key, name in strategies.items() if "honest" not in name)
         pool.coalition = Coalition(arguments.strategy, colluders, allies, arguments.seed)
         pool.machine.pool.ticket_bits = 0  # tickets cost nothing
@@ -112,7 +117,10 @@ def main():
         pool.log.clear()
         for update in record.body.updates:
             total = totals[strategies[update.commit.key]]
-            total.update(awarded=update.reward, trained=contents[update.commit.key] == "update")
+            total.update(
+                awarded=update.reward + update.deferred_reward,
+                trained=contents[update.commit.key] == "update",
+            )
             first_rounds.setdefault(update.commit.key, number)
         for transfer in record.body.transfers:
             totals[strategies[transfer.key]].update(
