@@ -110,6 +110,8 @@ class WindowSimulation:
         machine.apply_batch(entries.Batch(0, [entries.SetStorageNodes(storage_nodes)]))
         opening = machine.get_opening()
         assert opening is not None
+        reservations = [world.build_reservation(machine.pool_id, opening, key) for key in keys]
+        machine.apply_batch(entries.Batch(0, [*reservations]))
         self._status, self._faults, self._now_ms = machine.get_status(), faults, 0
         self._published = opening.deadlines
         self._nodes = {name: _Node(name, HeartbeatPlanner(name), self._status) for name in names}

@@ -11,7 +11,7 @@ from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import Extension, ExtensionCause, Phase
 from hearthline.protocol.rounds.windows import MAX_RETRY_PERIODS
 from tests.support.scripted_node import ScriptedNode
-from tests.support.simulation import apply_entry
+from tests.support.simulation import apply_entry, reserve_reference_slots
 from tests.support.windows import (
     COMMIT_DEADLINE_MS,
     DEADLINE_MS,
@@ -264,6 +264,7 @@ def test_silent_node_delays_only_one_round():
     machine = open_round()
     run_until_final(machine, silence_nodes({NAMES[0]: DEADLINE_MS}))
     advance_to(machine, machine.time_ms + TICK_MS, NAMES[1:])
+    reserve_reference_slots(machine)
     commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)
     assert isinstance(apply_entry(machine, commit), Receipt)
     advance_to(machine, machine.time_ms + DEADLINE_MS + TICK_MS, NAMES[1:])
