@@ -23,6 +23,7 @@ from hearthline.protocol.crypto import hash_tagged, sign_message
 from hearthline.protocol.entries import RetireValidator
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.scoring.credit import compute_credit
+from hearthline.protocol.scoring.decisions import Standing
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 from hearthline.protocol.training.procedure import TrainingConfig
@@ -210,9 +211,19 @@ def test_finite_weights_that_overflow_earn_zero(round_):
     spec = replace(round_.spec, scale_exponent=-100)  # the same integers, as huge finite weights
     measurements = measure_files(round_, Network(spec, round_.base_directory), ["original"])
     rules = round_.record.body.challenge.rules
-    findings = {"has_false_row": False, "has_failed_audit": False, "is_audited": False}
-    credit = compute_credit(rules, measurements["original"], rules.shard_sequence_count, **findings)
-    assert credit == ("harmful", 0, 0)
+    findings = {"has_false_row": False, "standing": Standing.UNVETTED, "verdict": None}
+    replayed, unreplayed = (
+        compute_credit(
+            replace(rules, is_training_open=is_open),
+            measurements["original"],
+            rules.shard_sequence_count,
+            is_certified=True,
+            **findings,
+        )
+        for is_open in (False, True)
+    )
+    assert (replayed.deferral_reason, replayed.weight) == ("harmful", 0)
+    assert unreplayed[:3] == ("harmful", 0, 0)
 
 
 def test_seeds_have_no_default(rounds):

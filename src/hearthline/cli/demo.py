@@ -124,13 +124,13 @@ def _print_workers(rounds: "list[Report]") -> None:
         groups = [summary["behaviors"][kind] for summary in rounds if kind in summary["behaviors"]]
         totals = [
             sum(group[name] for group in groups)
-            for name in ("count", "weighted_count", "paid_count", "reward", "vested")
+            for name in ("count", "weighted_count", "reward", "vested")
         ]
         causes = {cause for group in groups for cause in group["refusals"] or group["zero_reasons"]}
         rows.append([kind, *totals, ", ".join(sorted(causes)) or None])
-    columns = ["Worker", "Sent", "Merged", "Paid", "Reward", "Vested", "Zero reason"]
+    columns = ["Worker", "Sent", "Merged", "Reward", "Vested", "Zero reason"]
     print_table(columns, rows, "Reward by kind of worker")
-    if any(kind in ATTACKERS and reward for kind, _, _, _, reward, *_ in rows):
+    if any(kind in ATTACKERS and reward for kind, _, _, reward, *_ in rows):
         typer.echo(UNFINISHED_REPLAY_NOTE)
 
 
