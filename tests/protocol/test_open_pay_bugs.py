@@ -34,3 +34,15 @@ def release_pay_of_newcomers(work):
 def test_failing_a_test_on_purpose_does_not_raise_the_pay_of_trained_updates():
     expected = release_pay_of_newcomers(HONEST_WORK)
     assert release_pay_of_newcomers(Work(divergence_ratio=4.2)) <= expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="claims-lose-room")
+def test_total_budget_covers_the_claims_of_a_last_round_with_more_work_than_reward():
+    keys, training = world.build_keys("worker", 30), TrainingConfig(shard_sequence_count=2048)
+    options = {"round_reward": 10**6, "total_budget": 12 * 10**5, "full_reward_worker_count": 10}
+    study = PayStudy(create_pool(8, training=training, **options))
+    study.pool.vet_workers(keys)
+    works = dict.fromkeys(keys, HONEST_WORK) | dict.fromkeys(keys[:15], Work(divergence_ratio=4.2))
+    updates = study.run_round(works).body.updates
+    study.run_remaining_audits()
+    assert study.sum_vested(keys) == sum(item.reward + item.deferred_reward for item in updates)
