@@ -61,6 +61,40 @@ was rejected: whoever can cause five could then void a round's rewards, and coul
 
 **Arrival times from the kernel** stay. Without them, a paused node of `tests/storage/test_receive_buffers.py` or K4 loses every reveal in its sockets.
 
+## Measurements
+
+Each server had its own network namespace, on five shared cores, with the tiny model and windows of 12 s. Thirteen clients revealed: eight 5.2 s
+before the deadline, two 1.8 s before it, and three 1 s after it. A fourteenth never did. The figures are seconds from the published deadline to the seal, in three
+rounds each. The two versions ran side by side. No run had peak load.
+
+| Fault | Hosts | 704ce00 | 1120695 | Late reveals that counted |
+|---|---|---|---|---|
+| None | 9 | 0.0, 0.0, 0.0 | 0.0, 0.0, 0.0 | 0 and 0 |
+| A node is dropped 2 s before the deadline | 9 | 20.0, 20.0, 20.1 | 0.0, 0.0, 0.0 | 0 and 0 |
+| The same | 3 | not run | 3.3, 1.8, 3.2 | 0 |
+| Three nodes and the leader are | 9 | 20.0, 20.0, 20.0 | 0.2, 0.0, 0.1 | 0 and 0 |
+| Two coordinators are dropped for 12.5 s, from 0.5 s before it | 9 | 17.4, 17.7, 17.9 | 13.2, 13.0, 13.0 | 9 of 9, and 0 |
+| All servers restart in turn, from 10 s before it | 3 | 5.5, 5.5, 11.4 | 0.0, 0.0, 0.0 | 9 of 9, and 0 |
+| All servers are dropped for 14 s; one round | 9 | 17.8 | 24.5 | all: the window reopens |
+
+Every reveal that was sent by send-by counted. One of the later ones was lost with the three nodes; its sender waits 1.5 s per node. With three hosts, the seal
+probably waits for the live nodes, which give the third copy 3.5 s. The last row is slower because the outage is now known to be one of storage, which repeats the whole window.
+
+`devtools/simulation/deadlines.py` runs the planner and the state machine with 1 to 9 nodes, eight kinds of node fault, and log outages. In 2,000 rounds
+with new seeds, every message that was sent by send-by counted, and no minority, flood or log outage moved a reveal deadline. An earlier batch of 2,100 had found one of the
+two open cuts, with a single host. Each part of the planner was then removed in turn:
+
+| Without | Simulated tests that fail, of 108 |
+|---|---|
+| The exclusion of busy time | 6 |
+| The probe of a peer | 3 |
+| The check for delayed closings | 2 |
+| The interruption by lack of contact | 1 |
+
+`benchmarks/random_faults.py` passed seeds 120000-120011, with 245 faults, two at a time beside other pools on those cores. All 565 commits and 224 reveals that were sent by
+send-by were acknowledged. Of the later ones, 64 of 753 commits and 18 of 1,030 reveals were late, and 122 updates were never trained. That is more lost commits than
+[before](confirmed-deadlines.md#random-faults), on less CPU; the versions were not compared on these seeds.
+
 ## Wrong guesses
 
 - That a closing can be trusted whenever it arrives. One that a cut has delayed was written before the node knew of the cut. It now counts only within
