@@ -6,7 +6,7 @@ A tester who had written none of certification read its rules, and tried to get 
 |---|---|
 | [Three channels showed the sample before the reveals](bugs/sample-leaks-before-reveal.md), and long commit windows let a partial shard outlast it | Fixed |
 | [Honest claims were cut off by `total_budget`, or evicted by a flood](bugs/claims-lose-room.md) | Fixed |
-| [A new key that fails a test on purpose avoids dilution](bugs/failed-test-avoids-dilution.md) | Open |
+| [A new key that fails a test on purpose avoids dilution](bugs/failed-test-avoids-dilution.md) | Fixed |
 | [A last round with more work than reward can still cut off its own claims](bugs/claims-lose-room.md) | Open |
 
 All came from reading, and were then shown on the real state machine. The escape by a long commit window is a calculation, with a test of the parts' size.

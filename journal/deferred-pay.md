@@ -19,7 +19,8 @@ releases them. So the limits can be strict again, and there is one set of them.
 | Claims beside the budget | A key that gets itself flagged on purpose is paid on top of `round_reward`. |
 | Released pay comes from unspent or later budgets (chosen) | A later round can pay as little as half. Only replayed work causes that. |
 
-A claim has the rate that its round would have had with the plausible claims: those of vetted keys, and those that failed no test.
+A claim has the rate that its round would have had with the plausible claims: those of vetted keys, and those that failed no test. We first gave
+the other claims that rate too, which [paid a newcomer for failing a test](bugs/failed-test-avoids-dilution.md). Now they also dilute each other.
 
 ## Where the audits come from
 

@@ -6,12 +6,13 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
-from devtools.pay_study import HONEST_WORK, Work
+from devtools.pay_study import HONEST_WORK, PayStudy, Work
 from devtools.simulation import world
 from hearthline.protocol import entries
 from hearthline.protocol.scoring.decisions import DeferralReason, NoWeightReason
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.protocol.test_pay import create_study, get_rewards, list_problems
+from tests.support.simulation import create_pool
 
 KEYS, (REFERENCE_KEY,) = world.build_keys("worker", 30), world.build_keys("reference", 1)
 SYBILS = world.build_keys("sybil", 100)
@@ -199,10 +200,10 @@ def test_total_budget_keeps_room_for_honest_claims():
 
 
 def test_claims_of_sybils_take_none_of_the_total_budget():
-    options = {"round_reward": 10**6, "total_budget": 35 * 10**5}
+    options = {"round_reward": 10**6, "total_budget": 30 * 10**5}
     study = run_beside_sybils(60, 2, **options)
     status = study.pool.machine.get_status()
-    assert status.spent_amount + status.deferred_amount > 35 * 10**5
+    assert status.spent_amount + status.deferred_amount > 30 * 10**5
     assert study.pool.machine.pool.get_stop_reason() is None
 
 
@@ -217,3 +218,19 @@ def test_flood_of_failed_tests_evicts_no_untested_claim(monkeypatch):
     assert len(pool.machine.pool.vesting.claims) == 50
     study.run_remaining_audits()
     assert all(study.vested_amounts[key] == sum_earned([record])[key] for key in newcomers)
+
+
+def release_pay_of_newcomers(work):
+    """Return what vests for one round's `work` of six times as many keys as the reward covers."""
+    keys, newcomers = world.build_keys("worker", 10), world.build_keys("newcomer", 60)
+    training = TrainingConfig(shard_sequence_count=2048)  # so that the round replays none in time
+    study = PayStudy(create_pool(8, full_reward_worker_count=10, training=training))
+    study.pool.vet_workers(keys)
+    study.run_round(dict.fromkeys(keys, HONEST_WORK) | dict.fromkeys(newcomers, work))
+    study.run_remaining_audits()
+    return study.sum_vested(newcomers)
+
+
+def test_failing_a_test_on_purpose_does_not_raise_the_pay_of_trained_updates():
+    expected = release_pay_of_newcomers(HONEST_WORK)
+    assert release_pay_of_newcomers(Work(divergence_ratio=4.2)) <= expected

@@ -19,23 +19,6 @@ def test_no_key_vests_more_than_its_honest_updates_earned():
     assert sum(study.vested_amounts[key] > honest_amounts[key] for key in keys) == 0
 
 
-def release_pay_of_newcomers(work):
-    """Return what vests for one round's `work` of six times as many keys as the reward covers."""
-    keys, newcomers = world.build_keys("worker", 10), world.build_keys("newcomer", 60)
-    training = TrainingConfig(shard_sequence_count=2048)  # so that the round replays none in time
-    study = PayStudy(create_pool(8, full_reward_worker_count=10, training=training))
-    study.pool.vet_workers(keys)
-    study.run_round(dict.fromkeys(keys, HONEST_WORK) | dict.fromkeys(newcomers, work))
-    study.run_remaining_audits()
-    return study.sum_vested(newcomers)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="failed-test-avoids-dilution")
-def test_failing_a_test_on_purpose_does_not_raise_the_pay_of_trained_updates():
-    expected = release_pay_of_newcomers(HONEST_WORK)
-    assert release_pay_of_newcomers(Work(divergence_ratio=4.2)) <= expected
-
-
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="claims-lose-room")
 def test_total_budget_covers_the_claims_of_a_last_round_with_more_work_than_reward():
     keys, training = world.build_keys("worker", 30), TrainingConfig(shard_sequence_count=2048)

@@ -1,5 +1,6 @@
 """A round's payout, which follows the accepted work. All arithmetic is in integers."""
 
+import itertools
 from collections.abc import Sequence
 from statistics import median_high, median_low
 from typing import NamedTuple
@@ -83,30 +84,43 @@ def _limit_rewards(rewards: Sequence[int], shares: Sequence[int], budget: int) -
     return list(map(min, rewards, _pay_shares(shares, sum(shares), budget)))
 
 
+def _get_tier(update: PayInput) -> int:
+    """Return 0 for pending pay, 2 for a claim that costs nothing to make, and 1 for any other."""
+    if update.deferral_reason is None:
+        return 0
+    return 2 if update.deferral_reason.is_failed_test and not update.standing.is_vetted else 1
+
+
 def compute_worker_rewards(
     opening: RoundOpening, rules: ScoringRules, updates: Sequence[PayInput]
 ) -> WorkerRewards:
-    """Return the rewards of `updates`. Deferred ones dilute only each other.
+    """Return the rewards of `updates`.
 
-    Later rounds pay for a released claim, so its rate is the one that the round would have had with
-    it. Anyone can add updates that fail a test, so those of unvetted keys lower no rate.
+    An update shares the budget with those of its own and of lower tiers. So claims lower no pending
+    pay, and failing a test never raises a rate. Later rounds pay for the claims that are released.
     """
     parameters, credits = opening.parameters, compute_paid_credits(opening, updates)
     reward = compute_reward_pools(parameters, parameters.round_reward)[0]
     budget = compute_reward_pools(parameters, opening.reward_budget)[0]
-    pending, deferred, total = [], [], 0
-    for credit, (_, _, standing, reason) in zip(credits, updates, strict=True):
-        pending.append(0 if reason else credit)
-        deferred.append(credit if reason else 0)
-        total += 0 if reason and reason.is_failed_test and not standing.is_vetted else credit
-    undiluted = _pay_shares(pending, rules.full_reward_credit, reward)
-    claims = [
-        min(amount, budget * credit // max(total, credit)) if amount else 0
-        for amount, credit in zip(
-            _pay_shares(deferred, rules.full_reward_credit, reward), deferred, strict=True
+    tiers, totals = list(map(_get_tier, updates)), [0, 0, 0]
+    for tier, credit in zip(tiers, credits, strict=True):
+        totals[tier] += credit
+    divisors = [max(1, total) for total in itertools.accumulate(totals)]
+    rewards, full_amounts = (
+        WorkerRewards([], [], []),
+        _pay_shares(credits, rules.full_reward_credit, reward),
+    )
+    for update, tier, credit, full_amount in zip(
+        updates, tiers, credits, full_amounts, strict=True
+    ):
+        amount, is_pending = (
+            min(full_amount, budget * credit // divisors[tier]),
+            not update.deferral_reason,
         )
-    ]
-    return WorkerRewards(_limit_rewards(undiluted, pending, budget), undiluted, claims)
+        rewards.pending.append(amount if is_pending else 0)
+        rewards.undiluted.append(full_amount if is_pending else 0)
+        rewards.deferred.append(0 if is_pending else amount)
+    return rewards
 
 
 def compute_validator_rewards(
