@@ -10,6 +10,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [A restore from the log's archive](log-archive.md)
 - [Certifying a round by a replayed sample](certification.md)
 - [The independent check of certification](certification-check.md)
+- [Fitting shards to the validators' replays](replay-defaults.md)
 - [Deferring pay instead of taking it](deferred-pay.md)
 - [Floating-point reports that cannot delay a round](row-repeats.md)
 

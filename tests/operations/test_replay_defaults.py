@@ -34,7 +34,7 @@ def set_shard_size(size, **overrides):
 
 @pytest.mark.parametrize("validator_count", [1, 3, 7, 8, 12, 40, 400])
 def test_slowest_validator_finishes_the_replays_of_default_shards(validator_count):
-    size = compute_default_shard_limit(SPEC, Parameters(), validator_count, ())
+    size = compute_default_shard_limit(SPEC, Parameters(), validator_count, ["max_workers"])
     parameters = fit_pay_defaults(SPEC, set_shard_size(size), validator_count, ())
     replay_ms = estimate_replay_ms(SPEC, parameters)
     own_count = count_announced_replays(parameters, validator_count, 100_000)
@@ -57,12 +57,14 @@ def test_announced_replays_match_a_simulated_round(validator_count, worker_count
     assert expected_count == -(-replay_count // validator_count)
 
 
-def test_a_limit_on_workers_allows_longer_shards():
-    limits = [
-        compute_default_shard_limit(SPEC, parameters, 3, ())
-        for parameters in (Parameters(), Parameters(max_workers=6))
-    ]
-    assert limits[1] > 2 * limits[0]
+@pytest.mark.parametrize("validator_count", [1, 3, 7])
+def test_small_pool_is_sized_for_the_workers_that_its_votes_cover(validator_count):
+    size, lines = compute_default_shard_limit(SPEC, Parameters(), validator_count, ()), []
+    assert size > compute_default_shard_limit(SPEC, Parameters(), validator_count, ["max_workers"])
+    parameters = fit_pay_defaults(SPEC, set_shard_size(size), validator_count, ())
+    assert list_replay_warnings(SPEC, replace(parameters, max_workers=12), validator_count) == []
+    assert fit_window_to_replays(SPEC, parameters, validator_count, (), lines.append) == parameters
+    assert len(lines) == 1 and re.match(r"With over 1[23] workers", lines[0])
 
 
 @pytest.mark.parametrize(("sequence_count", "expected_count"), [(64, 8), (1900, 2), (10**5, 1)])

@@ -23,6 +23,7 @@ from hearthline.operations.progress import ProgressReporter, format_duration
 from hearthline.operations.replay_defaults import (
     compute_certified_window_ms,
     compute_default_shard_limit,
+    limit_small_pool,
     list_replay_warnings,
 )
 from hearthline.operations.risk import fit_committee_size
@@ -225,7 +226,7 @@ def choose_shard_limit(
     size = compute_default_shard_limit(spec, parameters, validator_count, fixed_names)
     report_line(
         f"Shards are limited to about {size:,} sequences, so that {validator_count:,} validator(s) "
-        "finish their replays beside the workers; more validators, a lower max_workers or a lower "
+        "finish their replays beside the workers; more validators or a lower "
         f"evaluation_time_ms ({parameters.evaluation_time_ms}) allow longer ones"
     )
     return size
@@ -239,12 +240,18 @@ def fit_window_to_replays(
     report_line: Callable[[str], None],
 ) -> Parameters:
     """Lengthen the commit window if even the shortest default shard is too long for the sample."""
-    if not (warnings := list_replay_warnings(spec, parameters, validator_count)):
+    sized = limit_small_pool(parameters, validator_count, fixed_names)
+    if sized != parameters and list_replay_warnings(spec, parameters, validator_count):
+        report_line(
+            f"With over {sized.max_workers:,} workers, slow validators can make rounds fall back; "
+            "to size the shards for more, use --set max_workers=N, or more validators"
+        )
+    if not (warnings := list_replay_warnings(spec, sized, validator_count)):
         return parameters
     if "commit_window_ms" in fixed_names or "shard_sequence_count" in fixed_names:
         report_line(f"Warning: {warnings[0]}")
         return parameters
-    window_ms = compute_certified_window_ms(spec, parameters, validator_count)
+    window_ms = compute_certified_window_ms(spec, sized, validator_count)
     report_line(f"commit_window_ms is raised to {window_ms}, so that the validators' replays fit")
     return replace(parameters, commit_window_ms=window_ms)
 

@@ -10,7 +10,11 @@ from msgspec.structs import replace
 
 from hearthline.protocol.committees.audits import is_small_pool
 from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
-from hearthline.protocol.committees.replays import VOTE_BUDGET_PERCENT, count_announced_replays
+from hearthline.protocol.committees.replays import (
+    VOTE_BUDGET_PERCENT,
+    count_announced_replays,
+    count_covered_updates,
+)
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.rounds.admission import compute_cutoff_ms
@@ -62,13 +66,30 @@ def compute_certified_window_ms(
 
 def _compute_max_shard_size(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
     """Return the longest shard that also leaves time for scoring, and for the earlier audits."""
+    certified_size = compute_certified_shard_size(spec, parameters, validator_count)
+    if parameters.max_workers <= count_covered_updates(parameters, validator_count):
+        return certified_size  # each update is audited in its own round
     busy_ms = (parameters.commit_window_ms + parameters.reveal_window_ms) * MAX_BUSY_PERCENT // 100
     evaluation_count = max(MAX_SCORING_EVALUATION_COUNT, parameters.scoring.evaluation_budget)
     scoring_ms = min(busy_ms // 2, evaluation_count * parameters.evaluation_time_ms)
     replay_count = parameters.replays_per_validator
     replay_count += _count_own_replays(parameters, validator_count)
     size = _count_sequences(spec, parameters, busy_ms - scoring_ms) // replay_count
-    return min(size, compute_certified_shard_size(spec, parameters, validator_count))
+    return min(size, certified_size)
+
+
+def limit_small_pool(
+    parameters: Parameters, validator_count: int, fixed_names: Collection[str]
+) -> Parameters:
+    """Return `parameters` with the `max_workers` for which the default shard is sized.
+
+    A small pool is sized for the workers that its votes cover. Its sample would need far shorter
+    shards, and too long a shard only causes fallbacks (journal/replay-defaults.md).
+    """
+    if "max_workers" in fixed_names or not is_small_pool(parameters, validator_count):
+        return parameters
+    count = max(1, count_covered_updates(parameters, validator_count))
+    return replace(parameters, max_workers=min(parameters.max_workers, count))
 
 
 def compute_default_shard_limit(
@@ -78,6 +99,7 @@ def compute_default_shard_limit(
     if "replays_per_validator" not in fixed_names:
         parameters = replace(parameters, replays_per_validator=_MIN_REPLAY_COUNT)
         parameters = fit_small_pool_replays(parameters, validator_count)
+    parameters = limit_small_pool(parameters, validator_count, fixed_names)
     return max(1, _compute_max_shard_size(spec, parameters, validator_count))
 
 

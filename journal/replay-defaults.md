@@ -1,0 +1,44 @@
+# Fitting shards to the validators' replays
+
+## The problem
+
+`init` gave a shard 30% of the commit window on its own machine, and supports validators that are three times slower. That left
+time for one replay per round. [Certification](certification.md) adds replays that must end before the commits close: 1 per validator
+for 400 validators, 9 for 12, and 30 for 3. A late sample confirms nothing, so the round falls back.
+
+## The rule
+
+At `evaluation_time_ms`, a validator's replays of the open round take at most 80% of the time from the cutoff to the commit deadline.
+With two audits of earlier rounds and the scoring, they take at most 80% of the round. A shorter shard gets up to eight audits.
+
+These are the limits for the stand-in model, whose `evaluation_time_ms` was 6,087 on a loaded machine. Version 4 chose 688 sequences.
+
+| Validators | Replays of the open round | Shard | `validator_percent` |
+|---|---|---|---|
+| 3, sized for the sample | 30 | 18 | 87 |
+| 3, sized for 12 workers (chosen) | 8 | 139 | 74 |
+| 12 | 9 | 68 | 13 |
+| 40 | 10 | 63 | 15 |
+| 400 | 2, with the votes on newcomers | 189 | 10 |
+
+The rule is a calculation from the cost model. Neither the share of rounds that fall back on the slowest validators, nor what the
+shorter shards cost in learning per round, has been measured.
+
+## Options and wrong guesses
+
+**Sizing every pool for its sample** was the first version. It gave the default pool of three validators the minimum of 16 sequences,
+although such a pool draws no sample with up to 12 workers. It is now sized for those. With more workers, validators as fast as
+`init`'s machine still need about the time that there is, and slower ones cause fallbacks, which cost time but no right answer.
+
+**One audit instead of two** would double the shard of a large pool, and also the wait for vested pay.
+
+**`validator_percent`** was fitted to `full_reward_worker_count`, which is 133 for 400 validators and gave them 69%. Counting the new replays would have
+raised that further, although they do a twentieth of the work of 20,000 workers. A pool of several committees now assumes 50 workers per validator. One fixed
+share cannot suit both sizes: with few workers, its validators earn less per token than the workers do.
+
+**`evaluation_budget`** was raised until every worker could be screened. It now limits only newcomers, so `init` and the upgrade leave it.
+
+## Reserving before the download
+
+A worker waited for the round's mean before it asked for its result, so a slow download could outlast the next cutoff. Asking for both at once
+would double the storage nodes' connections. The worker now opens a second one only when a body has been arriving for a fifth of the cutoff.
