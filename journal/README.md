@@ -9,6 +9,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Storage nodes close deadlines with their own reports](window-closing.md)
 - [A restore from the log's archive](log-archive.md)
 - [Certifying a round by a replayed sample](certification.md)
+- [Certification in the simulator](certification-simulation.md)
 - [The independent check of certification](certification-check.md)
 - [Fitting shards to the validators' replays](replay-defaults.md)
 - [Deferring pay instead of taking it](deferred-pay.md)
