@@ -54,7 +54,8 @@ def create_pool(directory, options):
         plateau_rounds=0,
     )
     pool = synthetic.create_synthetic_pool(directory / "pool", parameters=parameters)
-    write_config(pool.config_path, replace(config, parameters=parameters))
+    # The scripted storage nodes have no log archive.
+    write_config(pool.config_path, replace(config, parameters=parameters, disable_log_archive=True))
     return pool
 
 

@@ -63,7 +63,7 @@ async def test_poll_for_the_commit_close_times_out_by_send_by(single_node_cluste
     monkeypatch.setattr(home, "_fetch_body", fetch_body := AsyncMock(side_effect=LookupError))
     with pytest.raises(LookupError):
         await home.wait_for_commit_close(1)
-    *_, wait_s, timeout_s = fetch_body.call_args.args
+    _node, _path, _body, wait_s, timeout_s, *_ = fetch_body.call_args.args
     assert deadlines.commit_deadline_ms + 1000 * (wait_s + timeout_s) < deadlines.send_by_ms
 
 
