@@ -16,9 +16,9 @@ from hearthline.operations.tranche_checks import RecordedAward, TrancheBounds
 from hearthline.protocol.committees.audit_checks import ReplayCounter
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey, Seed
+from hearthline.protocol.ledger.backlog import select_separate_keys
 from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
-from hearthline.protocol.ledger.vesting import select_separate_keys
 from hearthline.protocol.records import RoundBody, RoundOpening, RoundRecord
 from hearthline.protocol.rounds.established import EstablishedWorkers
 from hearthline.protocol.scoring.rewards import PayInput, WorkerRewards, compute_worker_rewards

@@ -13,12 +13,11 @@ draws from a claim in the same way, and a pass releases it.
 """
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
 
 import msgspec
 
 from hearthline.protocol.committees.audits import (
-    compute_audits_per_round,
     compute_settlement_margin,
 )
 from hearthline.protocol.committees.records import (
@@ -39,7 +38,7 @@ from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.tranches import DRAW_LIMIT, Tranche
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import RoundOpening, UpdateResult
+from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.sampling import draw_integers
 
 SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half
@@ -48,9 +47,6 @@ SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half
 MAX_COLLATERAL_RATIO = 4
 RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is postponed for this ** n rounds
 MAX_RETRY_DELAY = 27  # rounds
-MAX_AUDIT_BACKLOG_ROUNDS = 10  # with more pending audits, a key's awards share one
-MAX_BACKLOG_ACCOUNT_COUNT = 50_000  # pending accounts beyond the capacity; bounds a checkpoint
-
 MAX_CLAIM_COUNT = 50_000  # beyond it, claims of keys without other pay expire, suspect ones first
 
 
@@ -412,32 +408,6 @@ def get_auditor_count(parameters: Parameters, amount: int, collateral: int) -> i
     """Return the matching replays that vest `amount`, if a failure also forfeits `collateral`."""
     has_collateral = collateral * MAX_COLLATERAL_RATIO >= max(1, amount)
     return parameters.audit_size if has_collateral else parameters.first_audit_size
-
-
-def count_first_audits(opening: RoundOpening) -> int:
-    """Return how many audits of accounts without held pay a round's budget covers."""
-    parameters, validator_count = opening.parameters, len(opening.validators)
-    return compute_audits_per_round(parameters, validator_count, parameters.first_audit_size)
-
-
-def select_separate_keys(
-    opening: RoundOpening, updates: Iterable[UpdateResult], account_count: int
-) -> set[PublicKey]:
-    """Return the keys of `updates` that get separate accounts beside `account_count` others."""
-    keys = {update.commit.key for update in updates if update.reward}
-    has_room = account_count + len(keys) <= MAX_AUDIT_BACKLOG_ROUNDS * count_first_audits(opening)
-    return keys if has_room else set()
-
-
-def describe_backlog(opening: RoundOpening, departed_count: int) -> str | None:
-    """Return the remedy if the `departed_count` accounts of absent keys are a long backlog."""
-    round_count = departed_count // count_first_audits(opening)
-    if round_count <= MAX_AUDIT_BACKLOG_ROUNDS:
-        return None
-    return (
-        f"keys that have left await {departed_count} audits, which take at least {round_count} "
-        "rounds. Add validators, or raise replays_per_validator"
-    )
 
 
 def _add_to_account(

@@ -5,7 +5,7 @@ import itertools
 
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.ledger.vesting import MAX_BACKLOG_ACCOUNT_COUNT
+from hearthline.protocol.ledger.backlog import MAX_BACKLOG_ACCOUNT_COUNT
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import RoundOpening

@@ -16,9 +16,10 @@ from hearthline.protocol.crypto import (
     derive_signing_key,
     sign_message,
 )
+from hearthline.protocol.ledger.backlog import describe_backlog, select_separate_keys
 from hearthline.protocol.ledger.refunds import Award, RefundInputs
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
-from hearthline.protocol.ledger.vesting import Deferral, describe_backlog, select_separate_keys
+from hearthline.protocol.ledger.vesting import Deferral
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
