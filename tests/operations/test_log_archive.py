@@ -9,6 +9,7 @@ from nacl.signing import SigningKey
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.log_archive import LOG_ARCHIVE_PATH, ArchiveClient
+from hearthline.coordinator.log_archive_formats import parse_progress
 from hearthline.local.pool import LocalPool
 from hearthline.operations.administration import apply_storage_nodes
 from hearthline.operations.connection import connect_operator
@@ -110,6 +111,18 @@ async def test_nothing_irreversible_happens_without_the_archive(tmp_path):
         cluster.processes.restart_node("storage-0")
         await cluster.wait_for_status(lambda status: status.round_number > number)
         assert (await coordinator.get_recorded_settlement(1)).last_round == header.round_number
+
+
+async def test_last_round_of_a_paused_pool_is_archived_without_a_request(tmp_path):
+    async with run_cluster(tmp_path, storage_count=1, value_count=1000) as cluster:
+        number = (await run_paid_round(cluster)).round_number
+
+        def read_final_round():
+            return parse_progress(
+                list_versions(cluster, "storage-0")[STATE_SLOT]
+            ).final_round_number
+
+        await wait_until(lambda: read_final_round() == number)
 
 
 async def has_archive_alert(client):

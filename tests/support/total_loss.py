@@ -104,7 +104,7 @@ class TotalLossRun:
                 self.moment_event.clear()
                 for step in (self._set_address, self._change_pool, self._settle, self._change_data):
                     tasks.append(group.create_task(self._repeat_step(step, connection)))
-                await self._wait_for_moment(client)
+                await self._wait_for_moment(client, tasks[1:])
             coordinators.check_exit_codes()
             loss_time = self._kill_coordinators(coordinators)
             await asyncio.sleep(0.05)  # responses that were already sent count too
@@ -112,22 +112,24 @@ class TotalLossRun:
                 task.cancel()
         return loss_time
 
-    async def _wait_for_moment(self, client):
+    async def _wait_for_moment(self, client, command_tasks):
         await asyncio.sleep(self.rng.uniform(1, 6))
         moment = self.moments[-1]
         if moment in ("settlement", "data"):
             self.moment_event.clear()
             await self.moment_event.wait()
             await asyncio.sleep(self.rng.uniform(0, 0.15 if moment == "settlement" else 1))
+        elif moment == "final":  # without commands, each of which would archive the round at once
+            for task in command_tasks:
+                task.cancel()
+            number = (await client.get_status()).round_number + 1
+            await client.get_header(number, wait=True)
+            await asyncio.sleep(self.rng.uniform(0, 0.8))
         elif moment != "random":
             status = await client.get_status()
-            number, phases = status.round_number, {"score": (Phase.REVEAL, Phase.SCORE)}
-            if moment == "final":
-                await client.get_header(number + (status.phase is Phase.FINAL), wait=True)
-            while moment != "final" and (
-                status.round_number == number
-                or status.phase not in phases.get(moment, (Phase.COMMIT,))
-            ):
+            number = status.round_number
+            expected_phases = (Phase.REVEAL, Phase.SCORE) if moment == "score" else (Phase.COMMIT,)
+            while status.round_number == number or status.phase not in expected_phases:
                 status = await client.get_status(status.version)
             await asyncio.sleep(self.rng.uniform(0, 0.8))
 
