@@ -78,6 +78,7 @@ async def restore_pool(pool_path: Path, options: RestoreOptions) -> RestoreResul
     """
     backup_path = options.backup_path
     manifest = read_manifest(backup_path) if backup_path else None
+    options = options._replace(pool_id=manifest.pool_id) if manifest else options
     secret_path = options.secret_path or (backup_path or pool_path) / layout.SECRET_FILE
     config_paths = [path / layout.CONFIG_FILE for path in (pool_path, backup_path) if path]
     config_path = next(filter(Path.exists, config_paths), None)
@@ -141,7 +142,7 @@ async def _search_archive(
     is_doubtful = state is None or search.describe_doubt(state, 0)
     if is_doubtful and config and config.object_store and not options.object_store:
         with suppress(HearthlineError):  # this machine may have no credentials
-            await search.add_bucket(config.object_store, state.pool_id if state else None)
+            await search.add_bucket(config.object_store, state.pool_id if state else options.pool_id)
         state = await search.find_state()
     return state
 
