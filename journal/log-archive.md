@@ -60,6 +60,24 @@ A backup still covers the loss of storage. Its restore no longer infers: the ope
 loses 65 batches per round. That bound counts from round 1, not from the backup, because a lost history may itself have been restored from an older backup and
 have skipped as much. This deleted `usage-limits.json`, restore points, the rewriting of a backup's manifest, the bound from its age, and the shares of `LostBatches`.
 
+## Measurements
+
+Seconds from the reveal deadline to finality, in rounds 2 to 6 of three alternating runs with the tiny model, 11 updates, 4 validators and 3 coordinators, on five
+cores of a shared machine. Its load moved all three between about 0.3 and 0.8 s, so the comparison resolves no difference below that. A run with 40 workers was
+discarded: five cores trained only half of them in time. Large pools were not measured.
+
+| | Mean | Median | Worst | Round 1, which is cold |
+|---|---|---|---|---|
+| Release 0.4.0 | 0.66 | 0.73 | 1.54 | 5.4, 6.1, 1.9 |
+| With the archive | 0.52 | 0.33 | 1.04 | 5.5, 6.0, 1.9 |
+| The same code without it | 0.50 | 0.35 | 0.82 | 6.1, 2.3, 6.0 |
+
+Those rounds added 12-20 kB each to the archive.
+
+`benchmarks.total_loss` passed on seeds 1000 to 1049: 150 losses of all coordinators and the operator's directory, 15 of them directly after a restore, in pools
+with 346 rounds, 292 settlements, 409 deposits and 193 added segments. Nine final rounds were lost, none older than 0.3 s. Frequent commands archived most rounds
+at once, so the test now stops them before a loss at finality.
+
 ## What went wrong
 
 - Rounds were first named by number. In a test, coordinators and storage both started empty, ran past the backup's round, and archived that fork; the restore of
