@@ -76,7 +76,8 @@ Those rounds added 12-20 kB each to the archive.
 
 `benchmarks.total_loss` passed on seeds 1000 to 1049: 150 losses of all coordinators and the operator's directory, 15 of them directly after a restore, in pools
 with 346 rounds, 292 settlements, 409 deposits and 193 added segments. Nine final rounds were lost, none older than 0.3 s. Frequent commands archived most rounds
-at once, so the test now stops them before a loss at finality.
+at once, so the test now stops them before a loss at finality. Nine further seeds passed with that change, under the certification rules.
+The test failed in one of two runs without the skip of the open round's batches, and in both without the wait of operator entries.
 
 ## What went wrong
 

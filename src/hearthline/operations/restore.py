@@ -142,7 +142,9 @@ async def _search_archive(
     is_doubtful = state is None or search.describe_doubt(state, 0)
     if is_doubtful and config and config.object_store and not options.object_store:
         with suppress(HearthlineError):  # this machine may have no credentials
-            await search.add_bucket(config.object_store, state.pool_id if state else options.pool_id)
+            await search.add_bucket(
+                config.object_store, state.pool_id if state else options.pool_id
+            )
         state = await search.find_state()
     return state
 
