@@ -23,7 +23,7 @@ and L more (`fallback_rounds`, 20), and a false update has at most c times the t
 
     c f e / (1 + L (1 - e))
 
-which is at most 0.11%, near f = 0.7%. This is a calculation; [the simulation](certification-simulation.md) and
+which is at most 0.11%, near f = 0.7%. This calculation omits short shards, which raise it to 0.18%; [the simulation](certification-simulation.md) and
 [the study with real training](certification-study.md) have the measurements.
 
 ## Options that a prototype rejected
@@ -78,7 +78,8 @@ audit, they would reach 10%. So the audit draws twice its lead at once, and lift
 | No weight for a partial shard | A pool of slow machines pays for updates and merges none. |
 | Fix the length at the reservation | A worker cannot stop when it is slower than it expected. |
 | Replay the prefix after the commit | An attacker commits one sequence less, and no answer arrives in time. |
-| Eight checkpoints per replay (chosen) | At most an eighth is left. They take 56 bytes per adapter value, on disk beyond 256 MiB. |
+| Eight checkpoints per replay | At most an eighth is left, but that outlasts a reveal window that is much shorter than the commit window. |
+| 8 to 64, by the ratio of the windows (chosen) | What is left takes about half of the reveal window. Eight take 56 bytes per adapter value, on disk beyond 256 MiB. |
 
 **The cap on weight.** "1.5 times the mean" cannot be known when the first leaf is summed. The cap is 1.25 times the reference's credit, which
 leaves room for a reference that lags.

@@ -1,4 +1,7 @@
-# K20: the cheapest attackers got pending pay (noise fixed, clones open)
+# K20: the cheapest attackers got pending pay
+
+In version 5, a clone has no weight unless its key is vetted, and a round that cannot test shards [defers](../deferred-pay.md) a newcomer's pay. The expected failure below passes.
+The rest of this file describes version 4.
 
 - **Found by:** a review of the code and the journal.
 - **How it showed:** A full pool accepted 28% of `noise-unproven`. `clone` was accepted with long shards and on mixed scripts.
@@ -14,7 +17,7 @@
 
 Noise with true gains is [another bug](noise-gains-on-new-script.md).
 
-## Clones (open)
+## Clones
 
 A clone declares true gains, so row checks pass it. While the model learns a script, the honest excess is about one standard error.
 On three languages, 96 of 120 clones of rounds 1-10 got a pending reward, and 26 weight. With shards of 768, 8 of 24 got the reward, and

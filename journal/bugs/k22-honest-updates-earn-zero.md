@@ -1,5 +1,7 @@
 # K22: honest updates earned zero on mixed scripts
 
+Version 5 has replaced these limits by [deferred pay](../deferred-pay.md), and their tests have moved. The rest of this file describes version 4.
+
 - **Found by:** a review of the code and the journal.
 - **How it showed:** 0.5-2% of honest updates earned zero on three languages. Directly after 3% of Thai rows
   were added, 13 of 24 were `not_from_shard`, and in round 13 of another pool 22 of 24.

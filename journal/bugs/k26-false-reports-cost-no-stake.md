@@ -1,4 +1,7 @@
-# K26: false floating-point reports cost no stake (open)
+# K26: false floating-point reports delayed rounds for free
+
+In version 5 they still cost no stake, but [no round waits for them](../row-repeats.md).
+Test: `tests/protocol/test_colluder_delay.py`. The rest of this file describes version 4.
 
 - **Found by:** a review of the code and the journal.
 - **How it showed:** Colluders force reviews in every round, which delayed a simulated round by about 5 s.

@@ -1,4 +1,7 @@
-# K28: evaluations grow with the workers (bounded by admission; partly open)
+# K28: evaluations grew with the workers
+
+Version 5 screens a round's newcomers and a fixed quota of vetted keys, and [limits only the newcomers](../certification-simulation.md#work).
+Test: `tests/protocol/test_evaluation_bound.py`. The rest of this file describes version 4.
 
 - **Found by:** a tester who did not write the code.
 - **How it showed:** With 14 validators, the busiest counted 49 evaluations for 250 workers and 82-85 for

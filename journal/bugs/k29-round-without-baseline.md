@@ -1,5 +1,7 @@
 # K29: a round had no baseline
 
+Version 5 has replaced these limits by [deferred pay](../deferred-pay.md), and their tests have moved. The rest of this file describes version 4.
+
 - **Found by:** a review of the code.
 - **How it showed:** A reference update that missed the first wave was ignored.
 - **Cause:** Only the first wave counted.

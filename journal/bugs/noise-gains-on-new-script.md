@@ -1,5 +1,7 @@
 # Noise was accepted and merged while the model learned a script
 
+Version 5 has replaced these limits by [deferred pay](../deferred-pay.md), and their tests have moved. The rest of this file describes version 4.
+
 - **Found by:** the study of K22's fix.
 - **How it showed:** Up to 2% of `noise` was accepted while the shard test was off. Directly after half of the rows became Thai,
   14 of 100 were, and three of them had weights of 211 to 1,023.

@@ -1,5 +1,7 @@
 # The fix of K22 let more false updates be merged and vest
 
+Version 5 has replaced these limits by [deferred pay](../deferred-pay.md), and their tests have moved. The rest of this file describes version 4.
+
 - **Found by:** the study of that fix, and a tester who did not write the code.
 - **How it showed:** After text in a new script was added, copies and buried poison that version 3 rejects got weight 1 and a pending
   reward. In a pool beyond its audit budget, the replay of another round could vest it.

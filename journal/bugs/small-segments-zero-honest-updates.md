@@ -1,5 +1,7 @@
 # Rounds that were scored on a small segment zeroed honest updates
 
+Version 5 has replaced these limits by [deferred pay](../deferred-pay.md), and their tests have moved. The rest of this file describes version 4.
+
 - **Found by:** a tester who did not write the code, as a regression of [drawing from all segments](added-data-stalls-training.md).
 - **How it showed:** After 500 Cyrillic documents (8%) were added to a pool with one validator, 16 of 1,080 honest updates earned
   zero in four runs. Without the addition, 0 of 250 did. The machine was loaded, so most shards in the runs below were partial.

@@ -1,5 +1,7 @@
 # An upgrade after a restore fitted the wrong evaluation budget
 
+Version 5 fits no evaluation budget, so the code and its test are gone. The rest of this file describes version 4.
+
 - **Found by:** a review of the code, and independently by a tester who did not write it.
 - **How it showed:** In a unit test: for 14 validators and 2,000 workers, `evaluation_budget` stayed at a value
   that refuses half of the workers, or became 111 instead of 59. The tester restored and upgraded a real 0.3.0 pool
