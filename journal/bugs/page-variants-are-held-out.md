@@ -1,4 +1,4 @@
-# Many variants of few public pages were held out
+# Many variants of few public pages were held out (partly open)
 
 - **Found by:** a tester who did not write the code.
 - **Cause:** What over 1% of the added documents shared was [boilerplate](public-text-twice-held-out.md), and by those counts a page in many variants looks like a template.
@@ -19,4 +19,4 @@
 - **Failed attempts and wrong guesses:** Calling a text public from 95% or 90% of all its n-grams. The last row still had 100 of 112 and 47 of 52, and
   short rendered conversations under a long known system prompt would have counted as duplicates.
 - **Cost:** In an addition that is mostly boilerplate, the other documents are held out first, so few of them are trained on.
-- **Tests:** `tests/corpus/test_split.py`, `tests/corpus/test_builder.py::test_public_text_that_an_addition_repeats_is_not_held_out`
+- **Tests:** `tests/corpus/test_split.py`, where the last row is expected to fail, and `tests/corpus/test_builder.py::test_public_text_that_an_addition_repeats_is_not_held_out`

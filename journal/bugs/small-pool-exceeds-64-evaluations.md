@@ -1,4 +1,6 @@
-# A small pool's validators exceeded 64 evaluations (open, part of K28)
+# A small pool's validators exceeded 64 evaluations
+
+Version 5 bounds evaluations and replays [separately](../certification-simulation.md#work). The rest of this file describes version 4.
 
 - **Found by:** one run of `test_pool_keeps_its_promises_under_faults` on two cores.
 - **How it showed:** Two honest validators counted 68.4 and 65.3 evaluations in a round. Each had replayed 12 updates, which cost 36.

@@ -1,5 +1,6 @@
 """Later segments hold out the share of the first, and no variants of public text."""
 
+import contextlib
 import shutil
 
 import pytest
@@ -75,3 +76,15 @@ def test_new_text_is_held_out_before_text_that_is_mostly_boilerplate(tmp_path):
     texts = [*build_crawls(pages, range(30, 50), 20), *ROW_TEXTS]
     held_out = find_markers(store.read_held_out(store.add_texts(texts).segment))
     assert held_out and all(marker.startswith(b"#1x") for marker in held_out)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="journal/bugs/page-variants-are-held-out.md"
+)
+def test_variants_of_pages_that_the_pool_has_many_times_are_not_held_out(tmp_path):
+    store, pages = SegmentStore(tmp_path, 512), generate_texts(20, 2, 200)
+    store.add_texts([*build_crawls(pages, range(10, 20), 20), *TEXTS])
+    with contextlib.suppress(NoNewDocumentsError):
+        segment = store.add_texts(build_crawls(pages, range(30, 50), 20)).segment
+        held_out = find_markers(store.read_held_out(segment))
+        assert held_out.isdisjoint(find_markers(store.read_training(segment)))
