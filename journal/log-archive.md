@@ -40,7 +40,7 @@ retirement and the download of a settlement wait too. Only an entry that changes
 ## Where
 
 Objects are named `SLOT.VERSION`, and a node keeps the highest version of each slot. There is no deletion request, and a late write is harmless. A state's
-version is (next round, final round, storage version, log index). A restore raises the storage version, so no epoch was needed. Coordinators that start
+version is (next round, storage version, final round, log index). A restore raises the storage version, so no epoch was needed. Coordinators that start
 with empty disks find a higher version, and stop before round 1 instead of overwriting it.
 
 Writes go to the first `replica_count` hosts of one ranking, and need the write quorum of a reveal. Requiring a complete copy on each of them would stop

@@ -17,6 +17,6 @@ that is logged just after a change of the pattern could hang every replica. RE2:
 **The same kind.** One rewarded key could use up the address changes of all, and add 50 rows a second to every snapshot. It now
 has 20 changes, then one per 100 s. Anonymous keys can still add two rows a second per coordinator, and nothing deletes them.
 
-**Cost.** One more dependency on servers. An address that was checked just before a change of the pattern is accepted.
+**Cost.** One more dependency on servers.
 
 **Test.** `tests/coordinator/test_address_patterns.py`.

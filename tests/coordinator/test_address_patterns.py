@@ -3,14 +3,17 @@
 import asyncio
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.client.accounts import change_payout_address
 from hearthline.client.sessions import read_response
 from hearthline.protocol.crypto import get_public_key, sign_message
+from hearthline.protocol.entries import Batch, PayoutAddressEntry, SetParameters
 from hearthline.protocol.messages import PayoutAddress
 from tests.coordinator.test_settlements import settle_rewards
 from tests.support.operations import invoke_command
 from tests.support.refusals import get_refusal_code
+from tests.support.simulation import open_machine
 from tests.support.synthetic_pool import derive_key
 
 
@@ -81,3 +84,13 @@ async def test_stored_address_on_which_the_pattern_backtracks_waits_for_another_
     assert await cluster.client.get_recorded_settlement(1) == settlement
     settlement = (await settle_rewards(cluster)).settlement
     assert [payment.key for payment in settlement.payments] == [get_public_key(slow_key)]
+
+
+def test_address_is_checked_again_if_the_pattern_changes_before_its_entry():
+    machine = open_machine(3)
+    key, pattern = derive_key("worker"), machine.pool.parameters.payout_address_pattern
+    message = sign_message(key, machine.pool_id, PayoutAddress("testnet1q", 1))
+    entry = PayoutAddressEntry(message, pattern)
+    change = SetParameters(replace(machine.pool.parameters, payout_address_pattern="mainnet1.+"))
+    before, _, after = machine.apply_batch(Batch(machine.time_ms, [entry, change, entry])).outcomes
+    assert before is None and after.code.is_retryable

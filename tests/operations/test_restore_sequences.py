@@ -537,7 +537,8 @@ async def test_upgrade_after_a_rollback_skips_batches_of_added_segments(tmp_path
     if is_rolled_back:
         (pool.path / "first-upgrade-round").write_text("1\n")
     path = pool.get_node_directory("coordinator-0") / DATABASE_FILE_NAME
-    state = rebase_database(pool, path, LostHistory(11, False, True, HeldOutPolicy.NO_LATER_DATA))
+    history = LostHistory(11, keeps_credentials=True, held_out_policy=HeldOutPolicy.NO_LATER_DATA)
+    state = rebase_database(pool, path, history)
     async with start_cluster(pool) as cluster:
         await cluster.client.append_entries([entries.AddData(segment)])
         before = await cluster.client.count_unused_batches()

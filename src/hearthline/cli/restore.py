@@ -110,6 +110,13 @@ def _describe_result(result: "RestoreResult", options: "RestoreOptions") -> Iter
         f"{result.next_round_number}, and held-out data lasts {result.remaining_round_count:,} "
         "rounds."
     )
+    if result.relies_on_bucket:
+        yield (
+            "No storage node confirms that the bucket is current. If it had an outage when they "
+            "were lost, move nodes/ away, and restore again with --last-opened-round. Otherwise, "
+            "start the nodes; `settle` will ask you to confirm the last settlement."
+        )
+        return
     if result.is_complete:
         yield "The log archive had everything that was acknowledged. Start the coordinators."
         return

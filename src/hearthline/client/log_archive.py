@@ -143,6 +143,15 @@ class ArchiveWriter:
             self.write_quorum,
         )
 
+    def list_holder_urls(self, slot: str) -> set[str]:
+        """Return the URLs of the chosen nodes, and of the other listed ones that hold `slot`."""
+        urls = self._client.storage.urls
+        return {
+            urls[node_name]
+            for index, (node_name, versions) in enumerate(self._versions.items())
+            if node_name in urls and (index < self.replica_count or slot in versions)
+        }
+
     async def repair_copies(self, may_continue: Callable[[], bool]) -> None:
         """Copy each listed object to the holders that lack it, and the state last."""
         names = [ObjectName(*item) for item in self._list_latest_versions().items()]

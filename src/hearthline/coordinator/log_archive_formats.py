@@ -24,11 +24,15 @@ FROM rounds WHERE round_number <= ? ORDER BY round_number
 
 
 class Progress(msgspec.Struct, frozen=True, order=True):
-    """Orders the states of a pool across restores, each of which raises `storage_version`."""
+    """Orders the states of a pool across restores, each of which raises `storage_version`.
+
+    A coordinator from before a restore can reach the restored `next_round_number` and finish one
+    more round, so `storage_version` must precede `final_round_number`.
+    """
 
     next_round_number: int = 0
-    final_round_number: int = 0
     storage_version: int = 0
+    final_round_number: int = 0
 
     def format_version(self, log_index: int) -> str:
         """Return the version of an object that is taken at `log_index`."""

@@ -34,6 +34,7 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.log_archive import ADDRESSES_SLOT, STATE_SLOT, ObjectName
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
+from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.records import Phase
 from hearthline.timing import CHECK_INTERVAL_S, RESEND_TIMEOUT_S
 
@@ -69,6 +70,8 @@ class LogArchiver:
         self._ledger_version = -1  # up to which it has the payout addresses
         self._settlement_count = 0
         self._retired_keys: set[PublicKey] = set()
+        self._membership: tuple[int, int] | None = None  # (storage version, write quorum)
+        self._holder_urls: set[str] = set()  # of the nodes that had a state under `_membership`
         # What requests wait for.
         self._required_state_index = 0
         self._required_ledger_version = -1
@@ -168,7 +171,7 @@ class LogArchiver:
 
     def _get_progress(self) -> Progress:
         pool = self._replica.machine.pool
-        return Progress(pool.next_round_number, pool.final_round_number, pool.storage_version)
+        return Progress(pool.next_round_number, pool.storage_version, pool.final_round_number)
 
     def _is_state_outdated(self) -> bool:
         is_requested = self._state_index < self._required_state_index
@@ -265,9 +268,28 @@ class LogArchiver:
         await self._upload_ledger(state.ledger, archived)
         await archive_private_files(writer, self._pool.path, min_copy_count=1)
         name = ObjectName(STATE_SLOT, progress.format_version(index))
-        await writer.store_object(name, msgspec.msgpack.encode(state))
+        await writer.store_object(name, content := msgspec.msgpack.encode(state))
+        if self._membership != (membership := (progress.storage_version, state.write_quorum)):
+            await self._update_former_holders(name, content)
+        self._membership, self._holder_urls = membership, writer.list_holder_urls(STATE_SLOT)
         self._progress, self._state_index, self._ledger_version = progress, index, ledger_version
         self._settlement_count, self._retired_keys = settlement_count, retired_keys
+
+    async def _update_former_holders(self, name: ObjectName, content: bytes) -> None:
+        """Their last state names the former nodes and quorum, so a restore would trust it.
+
+        The pool may no longer list them, and they may be the nodes that have failed.
+        """
+        nodes = [StorageNode(url, url) for url in self._holder_urls]
+        storage = StorageTransport(nodes, None, self._peers.session)
+        client = ArchiveClient(storage, self._pool.secret)
+        data = await asyncio.to_thread(client.cipher.encrypt_object, name, content)
+
+        async def write_state(node: StorageNode) -> None:
+            with suppress(*REQUEST_ERRORS):
+                await client.write_object(node.name, name, data)
+
+        await asyncio.gather(*map(write_state, nodes))
 
     async def _upload_ledger(self, ledger: formats.LedgerIndex, archived: Progress) -> None:
         """A round of an earlier state needs only one copy here; `run_repairs` adds the others."""

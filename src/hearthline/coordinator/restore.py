@@ -55,6 +55,7 @@ class LostHistory(NamedTuple):
 
     last_opened_round: int
     is_complete: bool = False  # nothing was acknowledged, and only `open_round` disclosed batches
+    relies_on_bucket: bool = False  # for `is_complete`, since too few storage nodes answer
     keeps_credentials: bool = False  # payout addresses, storage tokens and stakes
     held_out_policy: HeldOutPolicy = HeldOutPolicy.DISCARD
     open_round: OpenRound = OpenRound()  # of an archived state; a backup replays its own
@@ -131,7 +132,8 @@ def rebase_database(pool: PoolDirectory, path: Path, history: LostHistory) -> Po
             state.progress.prepaid_amounts = read_prepaid_amounts(connection)
             machine_state = machine.get_checkpoint()
             assert machine_state is not None
-            may_lack_settlements = replica.may_lack_settlements or not history.is_complete
+            is_certain = history.is_complete and not history.relies_on_bucket
+            may_lack_settlements = replica.may_lack_settlements or not is_certain
             checkpoint = Checkpoint(
                 LOG_START, state.final_round_number, machine_state, {}, may_lack_settlements
             )

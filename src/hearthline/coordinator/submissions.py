@@ -135,7 +135,7 @@ class SubmissionHandler:
             await self._replica.database.run_query(check_address_limits, account)
             pattern = self._replica.machine.pool.parameters.payout_address_pattern
             await check_address_format(message.body.address, pattern)
-            applied = await self._writer.propose_entries([PayoutAddressEntry(message)])
+            applied = await self._writer.propose_entries([PayoutAddressEntry(message, pattern)])
             _raise_refusal(applied.outcomes[0])
             account = await self.read_account(message.key)
         if account.payout_address != message.body:

@@ -11,7 +11,7 @@ from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
 from hearthline.coordinator.addresses import compile_address_pattern
-from hearthline.operations.connection import PoolClients
+from hearthline.operations.connection import PoolClients, archive_directory
 from hearthline.pool.config import get_configured_name, read_config
 from hearthline.pool.config_editing import (
     check_parameters,
@@ -167,7 +167,7 @@ async def apply_config(
             await connection.append_entry(entry)
         await write_token_versions(connection, pool)
         if not changes and previous == config.parameters:
-            await connection.wait_for_archive()
+            await archive_directory(connection, pool)
     return changes + list_parameter_changes(previous, config.parameters)
 
 

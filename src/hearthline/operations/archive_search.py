@@ -1,7 +1,7 @@
 """Finds the log archive's latest state on storage nodes, on their disks and in a bucket."""
 
 import asyncio
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -36,6 +36,7 @@ class _Copy(NamedTuple):
     versions: dict[str, str]
     round_number: int  # the highest that the node has seen
     read_object: Callable[[ObjectName], Awaitable[bytes | None]]
+    configured_url: str | None = None  # in pool.toml, of the node whose data directory this is
 
 
 async def _read_local_object(directory: ObjectDirectory, name: ObjectName) -> bytes | None:
@@ -82,14 +83,14 @@ class ArchiveSearch:
         known_urls.update({url: url for url in new_urls})
         await asyncio.gather(*map(add_node, sorted(new_urls)))
 
-    def add_directories(self, pool_path: Path) -> None:
+    def add_directories(self, pool_path: Path, configured_urls: Mapping[str, str]) -> None:
         """Add the data directories of storage nodes in `pool_path`, which need not be running."""
         for path in sorted(pool_path.glob(f"{NODES_DIRECTORY}/*/{LOG_ARCHIVE_DIRECTORY}")):
             directory, round_number = ObjectDirectory(path.parent), read_round_number(path.parent)
             read_object = partial(_read_local_object, directory)
-            self._copies.append(
-                _Copy(path.parent.name, directory.list_versions(), round_number, read_object)
-            )
+            name, versions = path.parent.name, directory.list_versions()
+            url = configured_urls.get(name)
+            self._copies.append(_Copy(name, versions, round_number, read_object, url))
 
     async def add_bucket(self, config: ObjectStoreConfig, pool_id: Digest | None) -> None:
         """Add the archive in the bucket whose state the secret decrypts, if there is one."""
@@ -116,22 +117,30 @@ class ArchiveSearch:
             await self.add_nodes(node.url for node in state.storage_nodes)
         return state
 
-    def describe_doubt(self, state: StateObject, seen_round_number: int) -> str | None:
-        """Return why the pool may have archived a later state than `state`; else None."""
+    def describe_doubt(
+        self, state: StateObject, seen_round_number: int, *, trusts_bucket: bool = False
+    ) -> str | None:
+        """Return why the pool may have archived a later state than `state`; else None.
+
+        The bucket lags while it fails, so it replaces the nodes only with `trusts_bucket`.
+        """
         next_round_number = state.progress.next_round_number
         if (
             seen_round_number := max(seen_round_number, self.seen_round_number)
         ) > next_round_number:
             return f"it ends before round {next_round_number}, but {seen_round_number} has opened"
         # A node that has seen no round has a new disk, so it does not vouch for its former one.
+        # Nor does the directory that a node has left behind when it moved to another URL.
+        urls = {node.name: node.url for node in state.storage_nodes}
         names = {
             copy.node_name
             for copy in self._copies
-            if copy.round_number or copy.versions or next_round_number == 1
+            if (copy.round_number or copy.versions or next_round_number == 1)
+            and copy.configured_url in (None, urls.get(copy.node_name or ""))
         }
         missing_nodes = [node for node in state.storage_nodes if node.name not in names]
         host_count = len({node.host or node.name for node in missing_nodes})
-        if self.bucket is None and host_count >= state.write_quorum:
+        if host_count >= state.write_quorum and not (self.bucket and trusts_bucket):
             missing_names = ", ".join(node.name for node in missing_nodes[:10])
             return f"storage nodes that are stopped or empty may have had more ({missing_names})"
         return None

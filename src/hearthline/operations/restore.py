@@ -28,7 +28,7 @@ from hearthline.operations.archive_search import ArchiveSearch
 from hearthline.operations.backup import GENESIS_COPY, STORE_PATTERNS, Manifest, read_manifest
 from hearthline.pool import directory as layout
 from hearthline.pool import files, segments
-from hearthline.pool.config import PoolConfig, convert_config, write_config
+from hearthline.pool.config import PoolConfig, convert_config, get_configured_name, write_config
 from hearthline.pool.config_editing import write_token_version
 from hearthline.pool.directory import PoolDirectory, read_secret
 from hearthline.pool.keys import load_key
@@ -64,6 +64,7 @@ class RestoreResult(msgspec.Struct, frozen=True):
     final_round_number: int
     next_round_number: int
     is_complete: bool  # the archive had everything that was acknowledged
+    relies_on_bucket: bool  # `is_complete` holds only if the bucket had no outage at the end
     remaining_round_count: int
     future_skip_count: int  # the most held-out batches of each segment that is not published yet
     unconfirmed_keys: list[PublicKey]  # whose stakes need `ConfirmStakes`
@@ -97,6 +98,8 @@ async def restore_pool(pool_path: Path, options: RestoreOptions) -> RestoreResul
         await _check_target(pool_path, pool_id, config, session)
         seen_round = await _fetch_seen_round(config, session)
         archived, history = _choose_source(search, archived, manifest, seen_round, options)
+        if archived and history.is_complete:
+            _check_storage_names(archived, config, pool_path)
         with _create_staging_directory(pool_path, config) as path:
             await download_private_files(search, pool_path)
             if backup_path and manifest:
@@ -132,12 +135,12 @@ def _find_ca_file(pool_path: Path, config: PoolConfig | None) -> Path | None:
 async def _search_archive(
     search: ArchiveSearch, pool_path: Path, config: PoolConfig | None, options: RestoreOptions
 ) -> StateObject | None:
-    search.add_directories(pool_path)
+    urls = {node.name: node.url for node in config.storage_nodes} if config else {}
+    search.add_directories(pool_path, urls)
     await search.add_nodes(options.storage_urls)
     if options.object_store:
         await search.add_bucket(options.object_store, options.pool_id)
-    if config:
-        await search.add_nodes(node.url for node in config.storage_nodes)
+    await search.add_nodes(urls.values())
     state = await search.find_state()
     is_doubtful = state is None or search.describe_doubt(state, 0)
     if is_doubtful and config and config.object_store and not options.object_store:
@@ -171,17 +174,24 @@ def _choose_source(
     last_round = options.last_opened_round
     doubt: str | None = "no storage node or bucket that answers has this pool's"
     if archived is not None:
-        doubt = search.describe_doubt(archived, max(seen_round, backup_round, last_round or 0))
-        if doubt is None:
-            last_round = archived.progress.next_round_number
-            return archived, LostHistory(last_round, True, True, open_round=archived.open_round)
+        min_round = max(seen_round, backup_round, last_round or 0)
+        trusts_bucket = options.object_store is not None and last_round is None
+        if not (doubt := search.describe_doubt(archived, min_round, trusts_bucket=trusts_bucket)):
+            return archived, LostHistory(
+                archived.progress.next_round_number,
+                is_complete=True,
+                relies_on_bucket=search.describe_doubt(archived, min_round) is not None,
+                keeps_credentials=True,
+                open_round=archived.open_round,
+            )
         if archived.progress.next_round_number <= backup_round:
             archived = None
     if last_round is None:
         raise HearthlineError(
             f"the log archive does not tell which rounds have opened: {doubt}. Start the storage "
-            "nodes and retry. If they are lost, pass --last-opened-round with the highest round "
-            "number in the nodes' logs or in the output of an earlier restore, plus 1"
+            "nodes and retry. If they are lost, name a current bucket as s3://BUCKET, or pass "
+            "--last-opened-round with the highest round number in the nodes' logs or in the output "
+            "of an earlier restore, plus 1"
         )
     policy = HeldOutPolicy.NO_LATER_DATA if options.is_planned_move else options.held_out_policy
     return archived, LostHistory(
@@ -190,6 +200,17 @@ def _choose_source(
         held_out_policy=policy,
         open_round=archived.open_round if archived else OpenRound(),
     )
+
+
+def _check_storage_names(archived: StateObject, config: PoolConfig, pool_path: Path) -> None:
+    """An outdated pool.toml would drop an added node, or make a removed node's token valid."""
+    logged_names = {get_configured_name(node) for node in archived.storage_nodes}
+    if names := logged_names ^ {table.name for table in config.storage}:
+        raise HearthlineError(
+            f"{pool_path / layout.CONFIG_FILE} and the pool differ in the storage nodes "
+            f"{', '.join(sorted(names))}. Correct the file, or move it away and name a storage "
+            "node's URL; add or remove nodes after the restore"
+        )
 
 
 def _rebase_inputs(
@@ -256,6 +277,7 @@ def _build_result(
         state.final_round_number,
         state.next_round_number,
         history.is_complete,
+        history.relies_on_bucket,
         state.remaining_round_count,
         max([usage.lost_batch_count, *skip_counts]),
         sorted(key for key, stake in state.stakes.items() if stake.unconfirmed),

@@ -15,7 +15,7 @@ from hearthline.model.network import Network
 from hearthline.model.presets import ModelOptions
 from hearthline.operations.add_data import publish_row_trees
 from hearthline.operations.administration import Change, apply_assignments, list_parameter_changes
-from hearthline.operations.connection import PoolClients
+from hearthline.operations.connection import PoolClients, archive_directory
 from hearthline.operations.init import (
     EVALUATION_TIME_FACTOR,
     FORECAST_ROUND_COUNT,
@@ -82,6 +82,7 @@ async def upgrade_pool(
     status = await coordinator.get_status()
     if status.protocol_version == PROTOCOL_VERSION:
         changes = await apply_assignments(connection, pool, assignments)
+        await archive_directory(connection, pool)
         return UpgradeResult(PROTOCOL_VERSION, changes, ["The pool is already upgraded."])
     previous, notes = await coordinator.get_parameters(), []
     _check_assignments(previous, status, assignments)
@@ -92,6 +93,7 @@ async def upgrade_pool(
     else:
         await _upgrade_later_version(connection, pool, previous, status)
         await apply_assignments(connection, pool, assignments)
+    await archive_directory(connection, pool)  # no coordinator has the records of added data
     names = remove_dropped_settings(read_table(pool.config_path).get("parameters", {}))
     notes += [f"{name} no longer has an effect; delete it from pool.toml." for name in names]
     parameters, stakes = await coordinator.get_parameters(), await coordinator.get_stakes()

@@ -104,6 +104,8 @@ class PayoutAddressEntry(LogEntry, frozen=True):
     """A key's payout address. The ledger stores it; the state machine only orders it."""
 
     message: Signed[PayoutAddress]
+    # The pattern that the address matches. Refused if the pool has another one by now.
+    pattern: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class LeaveEntry(LogEntry, frozen=True):

@@ -356,7 +356,9 @@ class StateMachine:
                 refusal = self.check_message(entry.message)
                 return refusal or self.pool.retire_validator(entry.message.key)
             case entries.PayoutAddressEntry():
-                return self.check_message(entry.message)
+                pattern = self.pool.parameters.payout_address_pattern
+                if entry.pattern not in (msgspec.UNSET, pattern):
+                    return Refusal(ErrorCode.UNAVAILABLE, "payout_address_pattern has just changed")
             case entries.AbandonRound():
                 return self._abandon_round(entry)
             case _:

@@ -1,0 +1,47 @@
+# An independent check of restores, exports, data and payouts
+
+The tester wrote none of the code. The seeded test of total losses always has every storage node running and current, so this check
+concentrated on a copy that is outdated but looks complete. Each find was first a failing test with real processes, in
+`tests/operations/test_outdated_archives.py`.
+
+## Promises
+
+A [restore from the archive](log-archive.md) keeps every acknowledged command, settlement, stake and address, and every round that was final 10 s earlier.
+It reissues no round or batch, pays nothing twice, and refuses instead of guessing. Storage learns nothing, and the archive's size is bounded.
+
+## Finds
+
+In the first six, the restore printed that the archive had everything.
+
+| Trigger | Effect | Fix |
+|---|---|---|
+| A settlement during an outage of the bucket, then a restore from it | `settle` paid it again. `--last-opened-round`, the manual's remedy, was ignored because no round was lost. | `settle` asks for the last number, and the option always counts. [Rounds stay open](bugs/outdated-bucket-reissues-rounds.md). |
+| The same outage, storage nodes merely stopped, `pool restore POOL` | It fell back to the bucket unasked, and lost an address. | It refuses; the bucket must be named. |
+| `replica_count` falls to 1, and that holder stops | The other two nodes had a state with the old quorum, and vouched for it. | A state with other nodes or another quorum also goes to the former holders. |
+| The only storage node is replaced, and the restore is given the old one | The same. | The same; removed nodes get that state too. |
+| A storage node moves, leaves its directory in `POOL`, and stops | The directory vouched for it, however old. | A directory vouches only if its state has the URL in `pool.toml`. |
+| `pool.toml` is from before a storage node's removal | The node was a member again, with its old token. An added node would have been dropped. | It refuses, and names the nodes. |
+| A frozen coordinator returns after a paused pool was restored elsewhere | It finished one empty round, overwrote the restored state, and acknowledged commands. | Versions compare the storage version before the final round. |
+| A pool of 0.4.0 is upgraded by the manual | `corpus/` was never archived. | [Partly open](bugs/operator-files-leave-the-archive.md). |
+| The address pattern changes between an address's check and its entry | By reading; shown on the state machine only. | [The entry names its pattern](bugs/settle-pays-outdated-address.md). |
+
+For the former holders, the alternative was to let nodes report the storage version and quorum that they had seen. A node that restarts without
+coordinators knows neither, and that is the usual state at a restore.
+
+## What held
+
+- A pool of 0.4.0 with three storage nodes, added data and a settlement was upgraded, trained, settled, destroyed and restored from one URL, with the
+  commands of the manual. Balances and settlements had the same bytes, the last settlement was reported as not new, and `verify` and `export` passed.
+- That archive contained no address, parameter name or path as plaintext. The restored secret, keys, database and held-out files had mode 0600.
+- The reproductions of the bugs in exports, tokenization, splits, buckets, NAT, refused addresses and cancelled withdrawals pass. One needed an
+  S3 mock that also serves reads.
+
+Wrong guesses: the chat template is archived, because it is in `corpus/`. A complete restore does not cut deferred claims, because it has no lost payments.
+
+## Not shown
+
+These follow from reading, and were not run. Each needs several faults, or an action against the manual.
+
+- A storage disk that is rolled back, or new and not yet filled, vouches like an intact one. With a second node stopped and the third behind, the restore is outdated.
+- A former holder that is stopped during a change of the nodes keeps its old state, and can vouch for it later.
+- If the old coordinator runs again between the restore and the new one's first upload, what it acknowledges is lost.
