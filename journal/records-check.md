@@ -2,7 +2,7 @@
 
 The tester wrote none of the code. The seeded test of total losses always has every storage node running and current, so this check
 concentrated on a copy that is outdated but looks complete. Each find was first a failing test with real processes, in
-`tests/operations/test_outdated_archives.py`.
+`tests/operations/test_outdated_archives.py`; the last three are in the tests of addresses and of the corpus.
 
 ## Promises
 
@@ -24,6 +24,8 @@ In the first six, the restore printed that the archive had everything.
 | A frozen coordinator returns after a paused pool was restored elsewhere | It finished one empty round, overwrote the restored state, and acknowledged commands. | Versions compare the storage version before the final round. |
 | A pool of 0.4.0 is upgraded by the manual | `corpus/` was never archived. | [Partly open](bugs/operator-files-leave-the-archive.md). |
 | The address pattern changes between an address's check and its entry | By reading; shown on the state machine only. | [The entry names its pattern](bugs/settle-pays-outdated-address.md). |
+| Files named `testset`, `TestData` or `devtest`, or `--data data/*/*` with a `test/` directory | They were published without a message. | Split names end at a change of case, and may have `set` or `data`; a named file's directory counts too. |
+| Multiple-choice records with the columns `A` to `D`, or `option_a` | The pool trained on a question and a letter, and only counted the dropped columns. | They are refused like `choices`. |
 
 For the former holders, the alternative was to let nodes report the storage version and quorum that they had seen. A node that restarts without
 coordinators knows neither, and that is the usual state at a restore.
@@ -35,6 +37,7 @@ coordinators knows neither, and that is the usual state at a restore.
 - That archive contained no address, parameter name or path as plaintext. The restored secret, keys, database and held-out files had mode 0600.
 - The reproductions of the bugs in exports, tokenization, splits, buckets, NAT, refused addresses and cancelled withdrawals pass. One needed an
   S3 mock that also serves reads.
+- Blank, unencodable and overlong records and omitted message keys were counted correctly in files with known numbers of each.
 
 Wrong guesses: the chat template is archived, because it is in `corpus/`. A complete restore does not cut deferred claims, because it has no lost payments.
 
@@ -45,3 +48,5 @@ These follow from reading, and were not run. Each needs several faults, or an ac
 - A storage disk that is rolled back, or new and not yet filled, vouches like an intact one. With a second node stopped and the third behind, the restore is outdated.
 - A former holder that is stopped during a change of the nodes keeps its old state, and can vouch for it later.
 - If the old coordinator runs again between the restore and the new one's first upload, what it acknowledges is lost.
+
+Two inputs still pass with only a count or none: rows whose `split` column says `test`, and files named `heldout` or `holdout`. Neither is promised.

@@ -266,7 +266,13 @@ def test_selected_system_prompt_is_rendered_once(tmp_path, field, has_messages):
 
 @pytest.mark.parametrize(
     ("field", "value"),
-    [("choices", ["red", "blue"]), ("Passage", "It is red."), ("images", ["a.png"])],
+    [
+        ("choices", ["red", "blue"]),
+        ("A", "red"),
+        ("option_a", "red"),
+        ("Passage", "It is red."),
+        ("images", ["a.png"]),
+    ],
 )
 @pytest.mark.parametrize("suffix", ["jsonl", "parquet"])
 def test_detection_refuses_to_omit_choices_and_media(tmp_path, suffix, field, value):

@@ -20,6 +20,9 @@ def write_files(directory, names):
     [
         (["train.jsonl"], ["valid.jsonl", "test.jsonl"]),
         (["data.jsonl"], ["data_Test.jsonl", "eval/0.jsonl"]),
+        (["train.jsonl"], ["testset.jsonl", "devset.jsonl", "devtest.jsonl"]),
+        (["TrainData.txt"], ["TestData.txt", "squadDev.txt"]),
+        (["Latest.jsonl", "contest.jsonl", "Testament.jsonl", "DEVICES.jsonl"], []),
         (["wiki.train.raw"], ["wiki.valid.raw", "wiki.test.raw"]),
         (["train/a.md"], ["test/a.md"]),
         (["corpus.txt"], ["test.txt", "dev/a.txt"]),
@@ -31,7 +34,7 @@ def test_directory_without_a_card_yields_only_training_files(
 ):
     write_files(tmp_path, [*expected_names, *skipped_names])
     sources = list_sources([tmp_path], CorpusOptions(), report := DataReport())
-    assert [source.path for source in sources] == [tmp_path / name for name in expected_names]
+    assert [source.path for source in sources] == sorted(map(tmp_path.joinpath, expected_names))
     assert sum(omission.count for omission in report.omissions) == len(skipped_names)
 
 
@@ -49,6 +52,13 @@ def test_shell_wildcard_does_not_publish_a_test_split(tmp_path, names):
     for selection, expected_name in ((paths, names[1]), (paths[:1], names[0])):
         (source,) = list_sources(selection, CorpusOptions(), DataReport())
         assert source.path == tmp_path / expected_name
+
+
+def test_wildcard_across_directories_does_not_publish_a_test_split(tmp_path):
+    directory = tmp_path / "eval-project"
+    write_files(directory, ["test/a.jsonl", "train/a.jsonl"])
+    (source,) = list_sources(sorted(directory.glob("*/*")), CorpusOptions(), DataReport())
+    assert source.path == directory / "train/a.jsonl"
 
 
 def test_directory_with_only_a_test_file_names_it(tmp_path):

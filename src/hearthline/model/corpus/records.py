@@ -27,8 +27,9 @@ _CONVERSATION_LAYOUTS = (
 DETECTED_FIELDS = sum(_CONVERSATION_LAYOUTS, ("text",))
 _OPTIONAL_FIELDS = frozenset({"input", "context"})
 _MEDIA_FIELDS = ("image", "images", "audio", "audios", "video", "videos")
+_CHOICE_FIELDS = ("choices", "options", "a", "choice_a", "option_a")  # or one column per choice
 # Without these, a detected conversation would be another task.
-_TASK_FIELDS = _OPTIONAL_FIELDS.union(("passage", "choices", "options", "functions"), _MEDIA_FIELDS)
+_TASK_FIELDS = _OPTIONAL_FIELDS.union(("passage", "functions"), _CHOICE_FIELDS, _MEDIA_FIELDS)
 _ANSWER_FIELDS = frozenset(layout[-1] for layout in _CONVERSATION_LAYOUTS if len(layout) > 1)
 _SYSTEM_FIELDS = ("system", "system_prompt")
 _CONTEXT_FIELDS = (*_SYSTEM_FIELDS, "history", "tools")

@@ -52,10 +52,11 @@ _METADATA_PATTERN = re.compile(
 )
 _CACHE_FILE_PATTERN = re.compile(r"cache-[0-9a-f]{16}.*\.arrow")  # results of `Dataset.map`
 _POINTER_PATTERN = re.compile(rb"version https://git-lfs\.github\.com/spec/|/annex/objects/")
-_EVALUATION_SPLIT_PATTERN = re.compile(
-    r"(?<![a-z])(test(ing)?|val(id(ation)?)?|dev|eval(uation)?)(?![a-z])", re.IGNORECASE
+_WORD_BOUNDARY = r"(?:(?<![A-Za-z])|(?![A-Za-z])|(?<=[a-z])(?=[A-Z]))"  # also in camel case
+_EVALUATION_SPLIT_PATTERN, _TRAINING_SPLIT_PATTERN = (
+    re.compile(rf"{_WORD_BOUNDARY}(?i:({names})(set|data)?){_WORD_BOUNDARY}")
+    for names in ("(dev)?test(ing)?|val(id(ation)?)?|dev|eval(uation)?", "train(ing)?")
 )
-_TRAINING_SPLIT_PATTERN = re.compile(r"(?<![a-z])train(ing)?(?![a-z])", re.IGNORECASE)
 _SPLIT_REASON = "file of a test or validation split; to publish it, name it alone or rename it"
 _CARD_PATTERN = re.compile(r"---[ \t]*\n((?!---)[^:\n]*\n)*[^:\n]*:")  # a key before the next ---
 _CARD_KEY_PATTERN = re.compile(
@@ -137,10 +138,18 @@ def explain_read_errors(path: Path) -> Iterator[None]:
 def list_sources(paths: Sequence[Path], options: CorpusOptions, report: DataReport) -> list[Source]:
     """Return the sources in `paths`, and record the skipped files of directories in `report`."""
     sources = []
-    # A shell expands `data/*` to the paths of all splits.
-    split_parents = {path.parent for path in paths if _is_training_split(Path(path.name))}
+    # A shell expands `data/*` or `data/*/*` to the paths of all splits.
+    split_parents = {
+        item.parent
+        for path in paths
+        for item in (path, path.parent)
+        if _is_training_split(Path(item.name))
+    }
     for path in paths:
-        if path.parent in split_parents and path.exists() and _is_evaluation_name(path.name):
+        if path.exists() and any(
+            item.parent in split_parents and _is_evaluation_name(item.name)
+            for item in (path, path.parent)
+        ):
             report.record_omission(_SPLIT_REASON, str(path))
         elif path.is_dir():
             sources += _list_directory(path, options, report)
