@@ -79,7 +79,9 @@ def create_old_pool(path, version):
     pool, simulation = PoolDirectory(path), create_pool(4)
     machine = simulation.machine = StateMachine(pool.genesis_json, SECRET)
     simulation.secret = SECRET
-    simulation.propose_entry(entries.SetParameters(replace(PARAMETERS, reveal_window_ms=12_000)))
+    windows = {"commit_window_ms": 12_000, "reveal_window_ms": 12_000}  # in simulated time
+    parameters = replace(PARAMETERS, replays_per_validator=2, **windows)  # most pay stays pending
+    simulation.propose_entry(entries.SetParameters(parameters))
     keys = list(map(get_public_key, WORKERS))
     simulation.start_round(keys, dict.fromkeys(keys[HONEST_COUNT:], "copy"))
     record = simulation.run_until_final()
@@ -441,6 +443,7 @@ async def test_refund_in_an_export_of_lost_rounds_is_not_paid_again(
 @pytest.mark.parametrize("is_resumed_first", [False, True])
 async def test_exports_of_lost_rounds_count_toward_the_budget(start_operator, is_resumed_first):
     async with start_operator(version=3) as operator:
+        await operator.run_round()  # pays little, but counts as a `round_reward` once it is lost
         while not (await operator.client.get_status()).stop_reason:
             await operator.run_round(HONEST_COUNT)
         await operator.run_audits()
