@@ -127,6 +127,9 @@ def check_deferred_rewards(history, credited, pending, opening):
     """A claim has the pay rate that its round would have had with all claims, or a higher one."""
     check, size = history.check_promise, opening["procedure"]["shard_sequence_count"]
     full = [item for item in pending if item["commit"]["body"]["sequence_count"] == size]
+    max_total_credit = sum(  # a partial shard is paid at most like a full one with its gain
+        item["credit"] * size / item["commit"]["body"]["sequence_count"] for item in credited
+    )
     for update in credited:
         is_deferred = bool(update["deferral_reason"])
         unused_amount = update["reward" if is_deferred else "deferred_reward"]
@@ -134,7 +137,7 @@ def check_deferred_rewards(history, credited, pending, opening):
         if is_deferred and full and update["commit"]["body"]["sequence_count"] == size:
             best = max(full, key=lambda item: item["credit"])
             maximum = (best["reward"] + 1) * update["credit"] / best["credit"]
-            share = sum(item["credit"] for item in pending) / sum(i["credit"] for i in credited)
+            share = sum(item["credit"] for item in full) / max_total_credit
             minimum = share * best["reward"] * update["credit"] / best["credit"] - 1
             is_bounded = minimum <= update["deferred_reward"] <= maximum
             check("P6", is_bounded, "a claim follows the credit", (minimum, maximum), update)
