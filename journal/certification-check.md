@@ -41,6 +41,9 @@ that a small run merges unreplayed updates. Two of its rules went with the produ
 Its bound on work also allows a validator's share of the announced replays. Those start before any commit, so a record does not show them all:
 the old bound failed for one validator with 74 evaluations, in a round where two keys had reserved without committing.
 
+The short run passes. A run with 13 validators, about 150 keys and five faults was stopped after six of nine rounds, before the `defector` keys cheated. Its checks of
+certification, pay and validators reported seven standings, which were the check's error: it ignored a withholding from before a key was vetted. With that corrected, they report nothing.
+
 ## Ideas that were not tested
 
 - **A fallback costs one key.** An update with an excessive norm earns nothing and gets no audit, so a vetted key can send one in every round for free, until it is sampled.

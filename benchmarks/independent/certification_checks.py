@@ -46,7 +46,8 @@ def list_early_reservations(history):
 
 
 def check_standings(history):
-    vetted_keys, withholding_keys, early = set(), set(), list_early_reservations(history)
+    vetted_keys, early = set(), list_early_reservations(history)
+    withholdings = {}  # by key: whether it has been vetted since then; others may be forgotten
     for number, record in history.records.items():
         body, opening = record["body"], record["body"]["opening"]
         standings = dict(body["idle_slots"])
@@ -57,21 +58,23 @@ def check_standings(history):
                 expected = ["reference"]
             elif key not in vetted_keys:
                 expected = ["unvetted"]
-            elif key in withholding_keys:
+            elif withholdings.get(key):
                 expected = ["undelivered"]
             else:
                 expected = ["eligible"] if (number, key) in early else ["eligible", "late"]
+                expected += ["undelivered"] * (key in withholdings)
             description = "a standing follows from audits and deliveries"
             history.check_promise(
                 "certification", standing in expected, description, number, key, standing, expected
             )
-        withholding_keys |= standings.keys()
-        withholding_keys -= {item["commit"]["key"] for item in body["updates"] if item["reveal"]}
-        withholding_keys &= vetted_keys
+        withholdings |= {key: key in vetted_keys for key in standings}
+        for update in (item for item in body["updates"] if item["reveal"]):
+            del withholdings[update["commit"]["key"]]
         for audit in sorted(body["audits"], key=lambda item: not item["is_passed"]):
             key, _, sequence_count = audit["target"][1]
             if not audit["is_passed"]:
                 vetted_keys.discard(key)
+                withholdings.pop(key, None)
             elif sequence_count >= opening["procedure"]["shard_sequence_count"]:
                 vetted_keys.add(key)
 
