@@ -137,6 +137,7 @@ def main():
     parser.add_argument("study", choices=STUDIES)
     parser.add_argument("--keys", type=int, default=1000)
     parser.add_argument("--distinct", type=int, help="updates per behavior and round; default: all")
+    parser.add_argument("--unmerged", type=int, help="the same for keys that cannot get weight")
     parser.add_argument("--validators", type=int, default=400)
     parser.add_argument("--rounds", type=int, default=100)
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
@@ -150,6 +151,7 @@ def main():
         checker_count=0,  # all keys declare true gains, and row checks decide no weight
         has_replays=True,
         max_distinct_count=arguments.distinct,
+        max_unmerged_count=arguments.unmerged,
         process_count=arguments.processes,
     )
     STUDIES[arguments.study](pool, state, settings, arguments)

@@ -72,6 +72,10 @@ class StudyReplays:
         """Return whether a colluder knows that the round replays `key`."""
         return not self._colluders.isdisjoint(self._samples.get(key) or self._votes.get(key, ()))
 
+    def has_vote(self, key: PublicKey) -> bool:
+        """Return whether a vote replays `key` in this round."""
+        return key in self._votes
+
     def judge_updates(
         self, updates: Sequence[UpdateOutcome], allies: Container[PublicKey]
     ) -> FallbackReason | None:

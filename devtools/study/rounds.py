@@ -172,9 +172,11 @@ class StudyRound:
         groups, jobs = defaultdict(list), defaultdict(list)
         sources: dict[Assignment, Assignment] = {}
         for item in assignments:
-            groups[item.behavior, item.shard_divisor, item.cohort.is_reference].append(item)
+            unmerged_count = None if item.is_mergeable else self._settings.max_unmerged_count
+            count = unmerged_count or self._settings.max_distinct_count
+            groups[item.behavior, item.shard_divisor, item.cohort.is_reference, count].append(item)
         for name, group in groups.items():
-            distinct = group[: self._settings.max_distinct_count]
+            distinct = group[: name[-1]]
             sources.update(zip(group, itertools.cycle(distinct), strict=False))
             for item in distinct:
                 jobs[name, item.cohort, item.owner_index].append(item)

@@ -78,6 +78,8 @@ class StudySettings:
     paused_percent: int = PAUSED_PERCENT
     # Per behavior and round. Further keys repeat these updates, which lets many keys train cheaply.
     max_distinct_count: int | None = None
+    # The same for unvetted keys without a vote, whose updates change only the order of audits.
+    max_unmerged_count: int | None = None
     measures_test_gain: bool = False
     merge_updates: Callable[[AcceptedUpdates], NDArray[np.int16]] = merge_by_mean
     process_count: int = 1

@@ -19,6 +19,7 @@ class Assignment(NamedTuple):
     cohort: Cohort
     owner_index: int
     standing: Standing
+    is_mergeable: bool
     behavior: str
     shard_divisor: int
 
@@ -60,4 +61,6 @@ def assign_work(
             if key not in withholding_keys:
                 is_cheating = key in cheating_keys
                 work = (cohort.behavior, cohort.shard_divisor) if is_cheating else ("honest", 1)
-                yield Assignment(key, cohort, index % cohort.owner_count, standings[key], *work)
+                standing, owner_index = standings[key], index % cohort.owner_count
+                is_mergeable = standing.is_vetted or replays.has_vote(key)
+                yield Assignment(key, cohort, owner_index, standing, is_mergeable, *work)
