@@ -1,6 +1,6 @@
 """Vested pay by worker strategy, through the real state machine with colluding validators.
 
-No model runs. Every dishonest update is given the best case that `scoring_study attackers` leaves
+No model runs. Every dishonest update is given the best case that `scoring_study` leaves
 it: it gains as much as an honest one, passes the statistical tests, and fails a replay.
 """
 
