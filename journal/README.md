@@ -11,6 +11,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [An independent check of restores, exports, data and payouts](records-check.md)
 - [Certifying a round by a replayed sample](certification.md)
 - [Certification in the simulator](certification-simulation.md)
+- [Certification with real training](certification-study.md)
 - [The independent check of certification](certification-check.md)
 - [Fitting shards to the validators' replays](replay-defaults.md)
 - [Deferring pay instead of taking it](deferred-pay.md)

@@ -2,7 +2,8 @@
 
 Version 5 [certifies rounds](../certification.md). The argument below still holds, but it asks too much: version 5 gives up 2 for keys that have passed no
 audit, and replaces 3 by a bound on the long-run share. We had rejected both halves one at a time, and never tried them together.
-Test: `tests/protocol/test_certification.py`. The rest of this file describes version 4.
+With [real training](../certification-study.md), no backdoor fired in 100 rounds; without certification, 10% of the keys reached 100% within 20.
+Tests: `tests/protocol/test_certification.py`, `tests/bench/test_study.py`. The rest of this file describes version 4.
 
 - **Found by:** a review of the code and the journal.
 - **How it showed:** Backdoors, mild poison, near-copies and noise with false gains are merged, and get

@@ -1,6 +1,8 @@
 # K20: the cheapest attackers got pending pay
 
-In version 5, a clone has no weight unless its key is vetted, and a round that cannot test shards [defers](../deferred-pay.md) a newcomer's pay. The expected failure below passes.
+In version 5, a clone has no weight unless its key is vetted, and a round that cannot test shards [defers](../deferred-pay.md) a newcomer's pay. [No copy got pending pay](../certification-study.md#pay)
+after an addition, on mixed scripts or with shards of 768. The test below used to change the text without telling the pool, which no pool can do. It now passes
+for `add-data` and for a launch on mixed text, in five rounds each, with partial shards.
 The rest of this file describes version 4.
 
 - **Found by:** a review of the code and the journal.

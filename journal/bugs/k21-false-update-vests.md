@@ -51,11 +51,15 @@ With 20,000 workers and 400 validators, b is 133 to 400.
 | Vest only replayed awards | Breaks 2: each round of training adds 150 rounds of audits, and 18 MB of state. |
 | Pay a replayed sample n/b times its award, and the others nothing | No false update would vest, and expected pay is unchanged. It gives up 2: over 99% of honest updates get nothing. Rejecting that variance is a choice. |
 | Admit only b workers | Keeps all three, in a pool of 1-2% of the size. An operator can do so with `max_workers`. |
-| Let workers replay each other | It scales with n, at several times the training. Keys are free and can collude, so it lowers the probability, never to zero. Not built. |
+| Let workers replay each other | It scales with n, at several times the training. Keys are free and can collude, so it lowers the probability, never to zero. See below. |
 | Hold back more, or draw more samples | Lowers the probability, never to zero. What is held must vest after an honest key leaves. |
 | Replay one step of every update | Still work per update, and a false update needs only one false step. |
 | Replay a sum of updates | Training is not linear in its rows, so the sum costs all the replays. |
 | Succinct proofs, or attested hardware | They escape the assumption. Neither exists here, and anonymous spare machines could not supply them in a round. |
+
+**Workers that replay each other, measured.** In a prototype's simulation of the ledger, each update had three other workers as witnesses. With 10%, 30% and 50% of the keys,
+attackers got 0.1%, 2.7% and 12.5% of their false updates past them. False witnesses caused 1,100 to 3,500 disputes a round, which only validators can settle.
+If witnesses could also vet keys, a minority took over the vetted set. So this remains a limit of sampling, also with [certification](../certification.md).
 
 What does hold: such a key *expects* less than its honest updates earn.
 

@@ -1,7 +1,8 @@
 # K23: a crafted mean cost honest keys later pay
 
 In version 5, keys that always cheat [get no weight](../certification.md), and a failed test only [defers](../deferred-pay.md) pay.
-Test: `tests/model/test_steep_model.py`. The rest of this file describes version 4.
+`tests/model/test_steep_model.py` publishes such a mean regardless, requires that honest updates then fail a test, and checks that all of them vest.
+The rest of this file describes version 4.
 
 - **Found by:** a review of the code and the journal.
 - **How it showed:** On a model that one worker had made steep, 2 of 24 honest updates had `no_gain`

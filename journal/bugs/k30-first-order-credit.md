@@ -23,3 +23,18 @@ which 24 honest updates are merged. Tiny model, one seed per corpus, `python -m 
 | Exact loss on the round's batches | 0.88, 0.89 (0.69) | 0.71 (0.59) | 0.57 (0.31) |
 | First order, four times the batches | 0.93, 0.92 (0.80) | 0.78 (0.61) | 0.72 (0.52) |
 | First order, on the unused sequences | 0.96, 0.99 (0.77) | 0.99 (0.97) | 0.98 (0.98) |
+
+That table is from release 0.4.0, whose `credit_study` still has the other estimates.
+
+## Version 5, with partial shards
+
+A mix with partial shards had been reported at 0.25-0.54 from round 2 on. We could not reproduce that, and do not have that script; the first report above
+applied each update whole and alone. Here 18 keys train full shards and 6 train a half, a quarter or an eighth. The loss drop is on 2,048 unused sequences of
+a dictionary, at the merged size (`credit_study --seed 1401`):
+
+| Round | 1 | 2 | 3 | 4 | 8 | 16 | 30 | 31 |
+|---|---|---|---|---|---|---|---|---|
+| Credit, and pay | 0.99 | 0.98 | 0.98 | 0.98 | 0.93 | 0.83 | 0.87 | 0.93 |
+| Credit of the full shards alone | 0.98 | 0.97 | 0.95 | 0.94 | 0.83 | 0.61 | 0.70 | 0.84 |
+
+The mix meets 0.7 in every round, because partial shards are easy to rank. Full shards alone still miss it in some rounds: their credit has not changed, and the test still fails.
