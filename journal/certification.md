@@ -93,6 +93,21 @@ keys would never have been vetted. A key that trains only when it is warned gain
 **Slots.** An established key needed no logged reservation, and so could have evaded the sample. Now each key logs one. That also shows
 which keys have left: their slots go to tickets at the cutoff, instead of staying empty for 24 rounds.
 
+## With real processes
+
+One `bench` run had 2,000 workers of the tiny model, 40 validators, 20% attacking keys, 15% colluders, 5% paused validators and a coordinator crash,
+on 18 shared cores. The honest keys began vetted. `verify` and the checker passed.
+
+| Round | 1 | 2 | 3 |
+|---|---|---|---|
+| False updates with weight | 0 | 0 | 0 |
+| Merged, of 1,600 always honest keys | 1,591 | 1,588 | 1,590 |
+| Deferred by a colluder's dispute | 9 | 10 | 10 |
+| Seconds from the deadline to the seal; to finality | 35.7; 37.7 | 21.0; 22.4 | 49.1; 51.3 |
+
+No round fell back. All 30 `backdoor` updates still got pending pay, as their scores are honest; none of it vested.
+Release 0.4.0 took 36 and 21 s in a like run on 16 cores. The load differed, so that compares nothing but the order of magnitude.
+
 ## What it costs
 
 - One replay per validator at full size, but nine for 12 validators. `init` shortens the shards of such a pool.

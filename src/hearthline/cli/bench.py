@@ -27,7 +27,6 @@ _ROUND_COLUMNS = {
     "Evaluations": "max_evaluations_per_validator",
     "Paid": "paid_count",
     "Merged": "accepted_count",
-    "Fallback": "fallback_reason",
     "Juries": "jury_count",
     "Loss drop": "held_out_loss_drop",
 }
@@ -179,6 +178,9 @@ def _emit_report(report: dict[str, Any], path: Path | None, is_json: bool) -> No
     else:
         rows = [[summary[key] for key in _ROUND_COLUMNS.values()] for summary in report["rounds"]]
         print_table(list(_ROUND_COLUMNS), rows)
+        for summary in report["rounds"]:
+            if reason := summary["fallback_reason"]:
+                typer.echo(f"round {summary['round_number']} fell back: {reason}")
         for kind in ("warning", "violation"):
             for message in report[f"{kind}s"]:
                 typer.echo(f"{kind}: {message}")
