@@ -22,6 +22,7 @@ In the first six, the restore printed that the archive had everything.
 | A storage node moves, leaves its directory in `POOL`, and stops | The directory vouched for it, however old. | A directory vouches only if its state has the URL in `pool.toml`. |
 | `pool.toml` is from before a storage node's removal | The node was a member again, with its old token. An added node would have been dropped. | It refuses, and names the nodes. |
 | A frozen coordinator returns after a paused pool was restored elsewhere | It finished one empty round, overwrote the restored state, and acknowledged commands. | Versions compare the storage version before the final round. |
+| The only storage disk is rolled back to a snapshot | The restore had a replaced address. | [Open](bugs/rolled-back-storage-disk-vouches.md). |
 | A pool of 0.4.0 is upgraded by the manual | `corpus/` was never archived. | [Partly open](bugs/operator-files-leave-the-archive.md). |
 | The address pattern changes between an address's check and its entry | By reading; shown on the state machine only. | [The entry names its pattern](bugs/settle-pays-outdated-address.md). |
 | Files named `testset`, `TestData` or `devtest`, or `--data data/*/*` with a `test/` directory | They were published without a message. | Split names end at a change of case, and may have `set` or `data`; a named file's directory counts too. |
@@ -34,7 +35,8 @@ coordinators knows neither, and that is the usual state at a restore.
 
 - A pool of 0.4.0 with three storage nodes, added data and a settlement was upgraded, trained, settled, destroyed and restored from one URL, with the
   commands of the manual. Balances and settlements had the same bytes, the last settlement was reported as not new, and `verify` and `export` passed.
-- That archive contained no address, parameter name or path as plaintext. The restored secret, keys, database and held-out files had mode 0600.
+- With each object missing on one node and corrupt on another, two restores in a row kept the round, an address and a vetted key.
+- The upgraded pool's archive contained no address, parameter name or path as plaintext. The restored secret, keys, database and held-out files had mode 0600.
 - The reproductions of the bugs in exports, tokenization, splits, buckets, NAT, refused addresses and cancelled withdrawals pass. One needed an
   S3 mock that also serves reads.
 - Blank, unencodable and overlong records and omitted message keys were counted correctly in files with known numbers of each.
@@ -45,7 +47,7 @@ Wrong guesses: the chat template is archived, because it is in `corpus/`. A comp
 
 These follow from reading, and were not run. Each needs several faults, or an action against the manual.
 
-- A storage disk that is rolled back, or new and not yet filled, vouches like an intact one. With a second node stopped and the third behind, the restore is outdated.
+- A storage disk that is new and not yet filled vouches like an intact one, once it has seen a round. With a second node stopped and the third behind, the restore is outdated.
 - A former holder that is stopped during a change of the nodes keeps its old state, and can vouch for it later.
 - If the old coordinator runs again between the restore and the new one's first upload, what it acknowledges is lost.
 

@@ -18,6 +18,7 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
 from hearthline.pool.log_archive import STATE_SLOT
 from hearthline.protocol import entries
+from hearthline.protocol.crypto import get_public_key
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.records import Phase
 from hearthline.storage.log_bucket import LogBucket
@@ -104,13 +105,58 @@ async def test_outdated_bucket_reissues_no_round(tmp_path, monkeypatch):
         assert result.next_round_number > cluster.round_number
 
 
+async def test_one_intact_copy_of_each_object_suffices_twice_in_a_row(tmp_path):
+    async with run_cluster(tmp_path, value_count=1000) as cluster:
+        header, key = await run_paid_round(cluster), get_public_key(KEY)
+        await cluster.coordinator.append_entries([entries.VetWorkers((key,))])
+        await set_address(cluster, "address", 1)
+        await wait_until(
+            lambda: len({str(list_versions(cluster, name)) for name in cluster.names}) == 1
+        )
+        kill_nodes(cluster, *cluster.names)
+        for index, item in enumerate(list_versions(cluster, "storage-0").items()):
+            names = [cluster.names[(index + offset) % 3] for offset in range(2)]
+            missing_path, corrupt_path = (
+                tmp_path / "nodes" / name / "log-archive" / ".".join(item) for name in names
+            )
+            missing_path.unlink()
+            corrupt_path.write_bytes(corrupt_path.read_bytes()[:-1])
+        for _ in range(2):
+            destroy_coordinator(cluster)
+            result = await restore_pool(tmp_path, RestoreOptions())
+            assert result.is_complete and result.final_round_number == header.round_number
+            cluster.processes.restart_node("coordinator-0")
+            account = await cluster.coordinator.get_account(key)
+            assert account.is_vetted and account.payout_address.address == "address"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows the rollback")
+async def test_rolled_back_disk_does_not_vouch(tmp_path):
+    async with run_cluster(tmp_path / "pool", storage_count=1, value_count=1000) as cluster:
+        directory = cluster.pool.get_node_directory("storage-0") / "log-archive"
+        await set_address(cluster, "compromised", 1)
+        cluster.processes.pause_node("storage-0")
+        shutil.copytree(directory, tmp_path / "snapshot")
+        cluster.processes.resume_node("storage-0")
+        await set_address(cluster, "replacement", 2)
+        destroy_coordinator(cluster)
+        kill_nodes(cluster, "storage-0")
+        shutil.rmtree(directory)
+        shutil.move(tmp_path / "snapshot", directory)
+        await restore_pool(cluster.pool.path, RestoreOptions())
+        key = get_public_key(KEY)
+        account = await read_restored_pool(cluster.pool.path, lambda item: item.get_account(key))
+        assert account.payout_address.address == "replacement"
+
+
 async def test_former_holders_do_not_vouch_after_replica_count_falls(tmp_path):
     async with run_cluster(tmp_path / "pool", value_count=1000) as cluster:
         parameters = replace(PARAMETERS, replica_count=1)
         await cluster.coordinator.append_entries([entries.SetParameters(parameters)])
         await set_address(cluster, "address", 1)
-        (holder,) = [name for name in cluster.names if "addresses" in list_versions(cluster, name)]
-        kill_nodes(cluster, "coordinator-0", holder)
+        kill_nodes(cluster, "coordinator-0")
+        holders = [name for name in cluster.names if "addresses" in list_versions(cluster, name)]
+        kill_nodes(cluster, *holders)
         urls = tuple(cluster.client.urls.values())
         with pytest.raises(HearthlineError, match="stopped or empty may have had more"):
             await restore_copy(cluster, tmp_path / "new", storage_urls=urls)
