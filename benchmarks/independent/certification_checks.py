@@ -177,12 +177,13 @@ def check_weights(history):
         gain = max(0, gain) if abs(gain) >= margin else (gain + margin) ** 2 / (4 * margin)
         share = update["commit"]["body"]["sequence_count"] / rules["reference_sequence_count"]
         limit = MAX_WEIGHTED_CREDIT_RATIO * max(1, rules["reference_credit"])
-        maximum = MAX_WEIGHT * min(1, share) * min(1, gain / limit)
-        minimum = maximum if share >= 1 else maximum / 2  # a partial shard's gain has a deduction
+        share, capped_gain = min(1, share), min(gain, limit)
+        deduction = min(capped_gain, margin) * (1 - share) / 2  # of a partial shard
+        expected = MAX_WEIGHT * share * (capped_gain - deduction) / limit
         is_weighted = bool(update["weight"]) == (gain > 0)
         check("certification", is_weighted, "a trusted update with gain has weight", number, update)
-        is_proportional = minimum - 1 <= update["weight"] <= maximum + 1.01
-        check("P6", is_proportional, "the weight follows the gain", number, maximum, update)
+        is_proportional = expected - 1 <= update["weight"] <= expected + 1.01
+        check("P6", is_proportional, "the weight follows the gain", number, expected, update)
 
 
 CHECKS = (check_standings, check_verdicts, check_fallbacks, check_weights)

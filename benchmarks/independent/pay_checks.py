@@ -123,22 +123,34 @@ def check_credits(history):
         check_deferred_rewards(history, credited, pending, record["body"]["opening"])
 
 
+def bound_paid_credit(update, full_credits, size):
+    """Return the least and the most credit that `update` is paid for, beside `full_credits`."""
+    share = update["commit"]["body"]["sequence_count"] / size
+    if share >= 1:
+        return update["credit"], update["credit"]
+    least, most = (
+        min(update["credit"] / share, PARTIAL_PAY_FACTOR * share * credit)
+        for credit in (min(full_credits), max(full_credits))
+    )
+    return least - 1, max(1, most)
+
+
 def check_deferred_rewards(history, credited, pending, opening):
     """A claim has the pay rate that its round would have had with all claims, or a higher one."""
     check, size = history.check_promise, opening["procedure"]["shard_sequence_count"]
     full = [item for item in pending if item["commit"]["body"]["sequence_count"] == size]
-    max_total_credit = sum(  # a partial shard is paid at most like a full one with its gain
-        item["credit"] * size / item["commit"]["body"]["sequence_count"] for item in credited
-    )
     for update in credited:
         is_deferred = bool(update["deferral_reason"])
         unused_amount = update["reward" if is_deferred else "deferred_reward"]
         check("P6", not unused_amount, "a reward is pending or deferred, not both", update)
-        if is_deferred and full and update["commit"]["body"]["sequence_count"] == size:
+        if is_deferred and full:
+            full_credits = [item["credit"] for item in full]
             best = max(full, key=lambda item: item["credit"])
-            maximum = (best["reward"] + 1) * update["credit"] / best["credit"]
-            share = sum(item["credit"] for item in full) / max_total_credit
-            minimum = share * best["reward"] * update["credit"] / best["credit"] - 1
+            least, most = bound_paid_credit(update, full_credits, size)
+            maximum = (best["reward"] + 1) * most / best["credit"]
+            total = sum(bound_paid_credit(item, full_credits, size)[1] for item in credited)
+            share = sum(bound_paid_credit(item, full_credits, size)[0] for item in pending) / total
+            minimum = share * best["reward"] * least / best["credit"] - 1
             is_bounded = minimum <= update["deferred_reward"] <= maximum
             check("P6", is_bounded, "a claim follows the credit", (minimum, maximum), update)
 

@@ -7,7 +7,6 @@ from devtools.simulation import world
 from hearthline.protocol.arithmetic.merge import combine_checksums
 from hearthline.protocol.committees.lock import compute_quorum
 from hearthline.protocol.committees.records import AuditTarget
-from hearthline.protocol.committees.row_repeats import MIN_ACCUSER_COUNT
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.parameters import Parameters
@@ -15,6 +14,8 @@ from hearthline.protocol.records import RoundRecord, UpdateResult, build_model_i
 from hearthline.protocol.scoring.decisions import ReplayVerdict, Standing
 from hearthline.protocol.scoring.rules import LOSS_TOLERANCE
 from hearthline.protocol.training.schedule import choose_step
+
+MIN_ACCUSER_COUNT = 2  # not imported, so that a lower value in the protocol is a violation
 
 
 def is_captured(
@@ -38,7 +39,7 @@ def count_colluding_scorers(
 def count_wrong_scores(record: RoundRecord, colluders: frozenset[PublicKey] = frozenset()) -> int:
     """Return how many recorded measurements are outside the tolerance of an honest report.
 
-    A divergence is a median, which `colluders` set if they are half of the scorers.
+    A divergence is a lower median: half of the scorers can lower it, and a majority can raise it.
     """
     body, rules = record.body, record.body.challenge.rules
     wrong_count = 0
@@ -47,8 +48,10 @@ def count_wrong_scores(record: RoundRecord, colluders: frozenset[PublicKey] = fr
             expected = world.compute_true_measurement(update.reveal.digest)
             if not update.is_screened:
                 expected = expected._replace(divergence=0)
-            elif 2 * count_colluding_scorers(record, update, colluders) >= len(update.scorers):
-                expected = expected._replace(divergence=update.measurement.divergence)
+            else:
+                lead = 2 * count_colluding_scorers(record, update, colluders) - len(update.scorers)
+                if lead >= int(update.measurement.divergence > expected.divergence):
+                    expected = expected._replace(divergence=update.measurement.divergence)
             columns = zip(update.measurement, expected, rules.tolerance, strict=True)
             wrong_count += any(abs(a - b) > limit + limit // 32 for a, b, limit in columns)
     return wrong_count
@@ -111,6 +114,11 @@ def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> lis
     model, velocity = _compute_expected_outputs(record)
     checks = {
         "a score is outside the tolerance": count_wrong_scores(record, colluders) > 0,
+        "an update of an unvetted or reference key is not screened": any(
+            update.measurement and not update.is_screened
+            for update in body.updates
+            if update.standing in (Standing.UNVETTED, Standing.REFERENCE)
+        ),
         "a revealed update lacks a quorum": any(
             update.reveal and len(set(update.scorers)) < quorum for update in body.updates
         ),

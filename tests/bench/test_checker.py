@@ -127,6 +127,24 @@ def test_weight_and_vested_pay_for_a_key_that_always_cheats_break_p6():
     assert "P6/attacker-merged" in find_rules(events.ResultRead, selector, {"weight": 1})
 
 
+@pytest.mark.parametrize("has_trained", [False, True])
+@pytest.mark.parametrize("is_vetted", [False, True])
+def test_pay_for_an_unscreened_copy_needs_a_vetted_key_that_has_trained(is_vetted, has_trained):
+    def change_event(event):
+        if getattr(event, "worker_index", None) != 0:
+            return event
+        if isinstance(event, events.ResultRead):
+            return replace(event, is_vetted=is_vetted, is_screened=False)
+        if isinstance(event, events.CommitAttempt) and (event.round_number == 2 or not has_trained):
+            return replace(event, label="copier")
+        return event
+
+    history = build_valid_history()
+    violations = check_history(History(history.plan, list(map(change_event, history.events))))
+    is_reported = "P6/attacker-paid" in {violation.rule for violation in violations}
+    assert is_reported != (is_vetted and has_trained)
+
+
 def test_forfeiture_of_an_honest_key_breaks_p6():
     for worker_index in (0, -1):
         selector = {"round_number": 2, "worker_index": worker_index}

@@ -1,15 +1,22 @@
 """The frozen verifier and the views, on records of versions 2 to 4."""
 
+import asyncio
 import json
+from types import SimpleNamespace
 
 import msgspec
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from devtools.simulation import world
 from hearthline.compat import views
 from hearthline.compat.v4.record_checks import list_equality_claims
 from hearthline.compat.v4.records import decode_record
+from hearthline.operations.recomputation import check_duplicates
+from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.crypto import derive_signing_key, hash_tagged, sign_message
+from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import compute_pool_id, decode_genesis
 from hearthline.protocol.messages import HeaderStatement
 from tests.protocol.test_evidence import change_value
@@ -152,6 +159,53 @@ def test_duplicates_cannot_be_omitted(version):
     assert "weight is 0" in forge_record(history, 0, path, lambda _: msgspec.UNSET)
     pairs, distinct_indexes = list_equality_claims(decode_record(history.records[0]).body)
     assert pairs and bool(distinct_indexes) == (version == 4)  # only it has scoring revision 2
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_malformed_duplicates_are_rejected(version):
+    history = read_history(version, "duplicates")
+    body = decode_record(history.records[0]).body
+    (index, _), *pairs = body.evidence.duplicates
+    for pair in ((index, index), (index, len(body.updates))):
+        forged = (pair, *pairs)
+        assert forge_record(history, 0, "body.evidence.duplicates", lambda _, item=forged: item)
+
+
+def test_duplicate_cannot_take_the_weight_of_its_original():
+    history = read_history(4, "duplicates")
+    index, holder = decode_record(history.records[0]).body.evidence.duplicates[0]
+    problems = forge_record(history, 0, "body.evidence.duplicates", lambda _: ((holder, index),))
+    assert "neither more weight nor an earlier commit" in problems
+
+
+def test_verification_compares_the_values_of_updates():
+    data = read_history(4, "duplicates").records[0]
+    body, (pairs, _) = (
+        views.decode_record(data).body,
+        list_equality_claims(decode_record(data).body),
+    )
+    digests = [update.reveal.digest for update in body.updates]
+    values = {digest: np.ones(world.SPEC.value_count, np.int16) for digest in digests}
+
+    async def fetch_final_update(reveal):
+        row_gains = np.arange(8 + digests.index(reveal.digest), dtype=np.int32)
+        return encode_update(world.SPEC, values[reveal.digest], row_gains)
+
+    storage = SimpleNamespace(fetch_final_update=fetch_final_update)
+    asyncio.run(check_duplicates(storage, world.SPEC, body, pairs, []))
+    repeated = replace(body, updates=[body.updates[0]] * 2)
+    with pytest.raises(HearthlineError, match="have equal values"):
+        asyncio.run(check_duplicates(storage, world.SPEC, repeated, [], [0, 1]))
+    values[digests[pairs[0][0]]][-1] = 2
+    with pytest.raises(HearthlineError, match="is not a duplicate"):
+        asyncio.run(check_duplicates(storage, world.SPEC, body, pairs, []))
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_baseline_cannot_include_another_update(version):
+    history, path = read_history(version, "collusion"), "body.evidence.baseline_indexes"
+    problems = forge_record(history, 1, path, lambda items: tuple(sorted({*(items or ())} ^ {2})))
+    assert "baseline_indexes" in problems
 
 
 @pytest.mark.parametrize(("version", "name"), [item for item in HISTORIES if item[1] != "large"])

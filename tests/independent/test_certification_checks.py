@@ -5,7 +5,7 @@ import copy
 import msgspec
 import pytest
 
-from benchmarks.independent import certification_checks, ledger_checks
+from benchmarks.independent import certification_checks, ledger_checks, pay_checks
 from benchmarks.independent.history import History
 from devtools.simulation import world
 from tests.support.certification import WORKERS, CertifyingPool
@@ -72,6 +72,40 @@ def test_changed_fallback_is_reported(simulated_history, number):
     header = history.records[number]["header"]
     header["fallback_reason"] = None if header["fallback_reason"] else "too_few_confirmed"
     assert "a round falls back exactly for a documented cause" in list_violations(history)
+
+
+@pytest.fixture(scope="module")
+def partial_history(tmp_path_factory):
+    """One round in which every third key, vetted or not, trains a part of its shard."""
+    pool, keys = CertifyingPool(full_reward_worker_count=50), WORKERS + NEWCOMERS
+    counts = {key: (8, 24, 48)[index % 3] for index, key in enumerate(keys[::3])}
+    pool.reserve_slots(keys)
+    pool.submit_updates(keys, sequence_counts=counts)
+    info = {"pool_id": pool.machine.pool_id, "genesis_json": pool.genesis_json.decode()}
+    events = [build_request("/v1/pool?", info)]
+    events.append(build_request("/v1/rounds/0/record", pool.finish_round()))
+    directory = tmp_path_factory.mktemp("history")
+    (directory / "history.jsonl").write_bytes(b"\n".join(map(msgspec.json.encode, events)))
+    return History(directory, [])
+
+
+@pytest.mark.parametrize(
+    ("field", "factor", "run_check"),
+    [
+        ("weight", 0.75, certification_checks.check_weights),
+        ("deferred_reward", 100, pay_checks.check_credits),
+        ("deferred_reward", 0, pay_checks.check_credits),
+    ],
+)
+def test_changed_result_of_a_partial_shard_is_reported(partial_history, field, factor, run_check):
+    history = copy.deepcopy(partial_history)
+    run_check(history)
+    assert not history.violations
+    partial = [i for i in history.results.values() if i["commit"]["body"]["sequence_count"] < 64]
+    update = max(partial, key=lambda item: item[field])
+    update[field] = int(update[field] * factor)
+    run_check(history)
+    assert len(history.violations["P6"]) == 1
 
 
 def test_larger_release_is_reported(simulated_history):

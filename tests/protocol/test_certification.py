@@ -80,6 +80,22 @@ def test_keys_that_always_cheat_get_no_weight_while_honest_keys_are_vetted():
     assert records[0].header.accepted_count <= 10 and list_unreplayed_weights(records[-1])
 
 
+def test_large_pool_merges_no_false_update():
+    copiers = world.build_keys("worker", 200)[::10]
+    record = run_round(create_pool(12), 200, contents=dict.fromkeys(copiers, "copy"))
+    assert record.header.accepted_count
+    assert not any(update.weight for update in record.body.updates if update.commit.key in copiers)
+
+
+def test_checker_fails_on_an_unscreened_update_of_an_unvetted_key():
+    record = run_round(create_pool(7), 60)
+    update = record.body.updates[0]
+    measurement = update.measurement._replace(divergence=0)
+    record.body.updates[0] = replace(update, is_screened=False, measurement=measurement)
+    expected = ["an update of an unvetted or reference key is not screened"]
+    assert find_violations(record, frozenset()) == expected
+
+
 def test_checker_fails_on_weight_for_a_false_update_of_an_unvetted_key():
     record = run_round(create_pool(7), 60, contents={world.build_keys("worker", 60)[0]: "poison"})
     record.body.updates[0] = replace(record.body.updates[0], weight=1)

@@ -3,6 +3,7 @@
 import pytest
 
 from devtools.simulation import world
+from devtools.simulation.checks import count_wrong_scores
 from devtools.simulation.pool import start_hostile_round
 from devtools.simulation.validator import ScriptedValidators
 from hearthline.bench.coalition.strategies import GROSS_ERROR, HONEST, STRATEGIES, Action
@@ -36,6 +37,9 @@ def test_strategy_changes_no_result(strategy):
     unmerged = {item.commit.key for item in useful if not item.weight}
     assert unmerged <= {sample.worker for sample in record.body.evidence.samples}
     assert record.header.accepted_count > 70 and record.header.fallback_reason is None
+    # `finish_round` excuses what several colluding scorers report, which these must not achieve.
+    assert count_wrong_scores(record) == 0 or strategy == "falsify_divergences"
+    assert not any(item.has_false_row for item in updates)
 
 
 @pytest.mark.parametrize("worker_count", [50, 1000])

@@ -13,26 +13,29 @@ from tests.support.simulation import build_parameters
 
 
 def measure_work(worker_count, vetted_count=0, batch_size=64):
-    """Return the commit count, and the most evaluations and replays of one of 14 validators."""
+    """Return the commit count, and 14 validators' most evaluations, replays and total work."""
     spec = replace(world.SPEC, batch_sequence_count=batch_size)
     pool = SimulatedPool(14, build_parameters(scoring=ScoringConfig()), spec=spec)
     pool.vet_workers(world.build_keys("worker", vetted_count))
     header = run_round(pool, worker_count).header
     evaluations, replays = zip(*map(pool.split_work, pool.validator_keys), strict=True)
-    return header.commit_count, max(evaluations), max(replays)
+    total_count = max(map(pool.get_evaluation_count, pool.validator_keys))
+    return header.commit_count, max(evaluations), max(replays), total_count
 
 
 def test_four_times_the_newcomers_cost_at_most_a_quarter_more_evaluations():
-    commit_count, evaluation_count, _ = measure_work(920)
+    commit_count, evaluation_count, _, total_count = measure_work(920)
+    base = measure_work(230)
     assert commit_count == 920
-    assert evaluation_count <= min(64, 1.25 * measure_work(230)[1])
+    assert evaluation_count <= 1.25 * base[1] and total_count <= min(64, 1.25 * base[3])
 
 
 def test_newcomers_beyond_the_capacity_add_no_evaluations():
     loss_vote_count = 4
-    commit_count, evaluation_count, _ = measure_work(2000)
+    commit_count, evaluation_count, _, total_count = measure_work(2000)
     assert 900 < commit_count == compute_newcomer_capacity(world.SPEC, Parameters(), 14)
-    assert evaluation_count <= 1.25 * measure_work(500)[1]
+    base = measure_work(500)
+    assert evaluation_count <= 1.25 * base[1] and total_count <= min(64, 1.25 * base[3])
     assert evaluation_count <= ScoringConfig().evaluation_budget + loss_vote_count + 1
 
 
@@ -41,3 +44,4 @@ def test_four_times_the_workers_cost_at_most_a_quarter_more_evaluations(batch_si
     base, larger = (measure_work(count, count - 200, batch_size) for count in (500, 2000))
     assert larger[0] == 2000
     assert larger[1] <= min(64, 1.25 * base[1]) and larger[2] <= base[2] + 1
+    assert larger[3] <= 1.25 * base[3]

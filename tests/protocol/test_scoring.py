@@ -174,7 +174,7 @@ def test_evidence_keeps_its_floor_and_its_budget_up_to_the_capacity(
 
 
 @pytest.mark.parametrize(("length", "batch_size"), [(64, 64), (128, 64), (128, 16)])
-@pytest.mark.parametrize("validator_count", [12, 40, 400])
+@pytest.mark.parametrize("validator_count", [4, 12, 40, 400])
 def test_250_workers_per_validator_need_at_most_49_evaluations(length, batch_size, validator_count):
     spec = replace(SPEC, sequence_length=length, batch_sequence_count=batch_size)
     worker_count = 250 * validator_count

@@ -142,6 +142,8 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
     commits = {event.worker_index: event for event in history.select_events(CommitAttempt, number)}
     reveals = {event.worker_index: event for event in history.select_events(RevealAttempt, number)}
     is_replayed = history.plan.scenario.build_parameters().training.mode == "replayed"
+    attempts = history.select_events(CommitAttempt)
+    trained_indexes = {event.worker_index for event in attempts if event.label == HONEST}
     for result in history.select_events(ResultRead, number):
         commit, reveal = commits.get(result.worker_index), reveals.get(result.worker_index)
         if commit is None or not (result.weight or result.reward):
@@ -149,8 +151,11 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
         if reveal is None or {commit.outcome, reveal.outcome} - {ACKNOWLEDGED, UNANSWERED}:
             description = f"the accepted update of worker {result.worker_index}"
             yield Violation("P1/refused-accepted", f"{description} was refused or never sent")
-        is_tested = final.has_shard_test and result.is_screened
-        must_fail = is_tested or (is_replayed and not result.is_vetted)
+        # A key that never trains cannot be vetted, so its recorded standing excuses nothing.
+        must_fail = final.has_shard_test or is_replayed
+        if result.worker_index in trained_indexes:
+            is_tested = final.has_shard_test and result.is_screened
+            must_fail = is_tested or (must_fail and not result.is_vetted)
         unpaid_labels = {NOISE, *TAMPERINGS, *(UNPAID_LABELS if must_fail else ())}
         if commit.label in unpaid_labels and not _is_within_extension(history, reveal):
             message = f"worker {result.worker_index} ({commit.behavior}) earned {result.reward}"

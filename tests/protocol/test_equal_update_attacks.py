@@ -1,0 +1,63 @@
+"""Copies of a few updates in many leaves and waves, while sums start from provisional weights."""
+
+import random
+
+import pytest
+
+from devtools.simulation import world
+from devtools.simulation.histories import list_problems
+from devtools.simulation.pool import SimulatedPool
+from devtools.simulation.timing import Timing
+from hearthline.protocol.committees.entries import EstimateWeights
+from hearthline.protocol.training.procedure import TrainingConfig
+from tests.support.committees import finish_round
+from tests.support.simulation import build_parameters
+
+WORKERS = world.build_keys("worker", 200)
+
+
+def alias_copies(monkeypatch, rng):
+    """Give 150 workers the values of three others, but their own measurements. Return contents."""
+    keys = rng.sample(WORKERS, 153)
+    originals = [world.compute_update_digest(1, key) for key in keys[:3]]
+    contents = {key: rng.choice(["copy", "false-row"]) for key in keys[3:]}
+    aliases = {
+        world.compute_update_digest(1, key, content): rng.choice(originals)
+        for key, content in contents.items()
+    }
+
+    def apply_aliases(function):
+        return lambda digest: function(aliases.get(digest, digest))
+
+    for name in ("get_checksum", "compute_update_sketch"):
+        monkeypatch.setattr(world, name, apply_aliases(getattr(world, name)))
+    return contents
+
+
+@pytest.mark.parametrize("seed", range(2))
+@pytest.mark.parametrize("has_previews", [False, True])
+def test_equal_values_count_once_and_nobody_is_penalized(monkeypatch, has_previews, seed):
+    overrides = {"min_preview_update_size": 1} if has_previews else {}
+    training = TrainingConfig(shard_sequence_count=16)
+    parameters = build_parameters(
+        reveal_window_ms=30_000, training=training, grace_ms=5000, **overrides
+    )
+    pool = SimulatedPool(20, parameters, seed, Timing(straggler_ms=1000))
+    contents = alias_copies(monkeypatch, random.Random(seed))
+    pool.vet_workers([key for key in WORKERS if key not in contents])
+    pool.start_round(WORKERS, contents)
+    pool.pause_validators(pool.validator_keys[:2], 27_000, 32_000)
+    end_ms = pool.machine.time_ms + 600_000
+    while not pool.machine.committees.attempt.is_scored:
+        if has_previews:
+            pool.propose_entry(EstimateWeights(1))
+        assert pool.run_batch() is None and pool.machine.time_ms < end_ms
+    record = finish_round(pool)
+    weighted = [item for item in record.body.updates if item.weight]
+    assert len({world.get_checksum(item.reveal.digest) for item in weighted}) == len(weighted)
+    assert {item.commit.key for item in weighted} == {
+        item.commit.key
+        for item in record.body.updates
+        if item.commit.key not in contents and item.measurement.gain > 0
+    }
+    assert list_problems(pool.genesis_json, [record]) == []
