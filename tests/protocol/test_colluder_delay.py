@@ -82,3 +82,30 @@ def test_verify_rejects_a_changed_confirmed_vote(change_vote, expected):
     evidence = replace(record.body.evidence, confirmed_votes=(*change_vote(first), *others))
     record = replace(record, body=replace(record.body, evidence=evidence))
     assert expected in " ".join(find_evidence_problems(pool.machine.pool_id, world.SPEC, record))
+
+
+def test_fast_votes_on_unrevealed_partial_shards_do_not_end_the_wait_for_others():
+    training = TrainingConfig(shard_sequence_count=4096)
+    options = {"commit_window_ms": 120_000, "reveal_window_ms": 6000, "training": training}
+    pool, sybils = SimulatedPool(40, build_parameters(**options)), world.build_keys("sybil", 40)
+    pool.vet_workers(WORKERS[:2])
+    pool.reserve_slots(WORKERS[:2] + sybils)  # too many for a vote each, until the commits close
+    sequence_counts = dict.fromkeys(sybils[:6], 8)
+    pool.submit_updates(WORKERS[:2] + sybils[:6], None, sybils, sequence_counts)
+    record = finish_round(pool)
+    assert record.header.accepted_count == 2
+    assert list_problems(pool.genesis_json, [record]) == []
+
+
+def test_vote_on_a_late_key_does_not_extend_the_wait():
+    training = TrainingConfig(shard_sequence_count=4096)
+    options = {"commit_window_ms": 120_000, "reveal_window_ms": 6000, "training": training}
+    pool = SimulatedPool(40, build_parameters(**options))
+    pool.reserve_slots(WORKERS[:8])
+    while pool.machine.get_status().commit_deadline_ms - pool.machine.time_ms > 1000:
+        pool.run_batch()
+    opening = pool.machine.get_opening()
+    pool.propose_entry(world.build_reservation(pool.machine.pool_id, opening, WORKERS[8]))
+    pool.submit_updates(WORKERS[:9])
+    verdicts = [update.replay for update in finish_round(pool).body.updates]
+    assert verdicts == [ReplayVerdict.PASSED] * 8 + [ReplayVerdict.UNDECIDED]

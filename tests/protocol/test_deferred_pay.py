@@ -234,3 +234,39 @@ def release_pay_of_newcomers(work):
 def test_failing_a_test_on_purpose_does_not_raise_the_pay_of_trained_updates():
     expected = release_pay_of_newcomers(HONEST_WORK)
     assert release_pay_of_newcomers(Work(divergence_ratio=4.2)) <= expected
+
+
+@pytest.mark.parametrize("work", [HONEST_WORK, DIVERGED_WORK], ids=["pending", "deferred"])
+def test_pool_that_merges_nothing_starts_no_round_that_total_budget_cannot_pay(work):
+    options = {"round_reward": 10**6, "total_budget": 19 * 10**5, "full_reward_worker_count": 30}
+    study = run_rounds([], **options)
+    study.pool.vet_workers(KEYS * (work is DIVERGED_WORK))
+    headers = []
+    while not study.pool.machine.pool.get_stop_reason():
+        headers.append(study.run_round(dict.fromkeys(KEYS, work)).header)
+    assert not headers[0].accepted_count
+    assert min(header.worker_reward + header.deferred_amount for header in headers) > 8 * 10**5
+    study.run_remaining_audits()
+    assert study.vested_amounts == sum_earned(study.records)
+    check_money(study)
+
+
+def release_pay_beside_untested_copies(copy_count, work, *, is_vetted):
+    """Return what vests for 30 keys' `work` in the round after an addition of data."""
+    training = TrainingConfig(shard_sequence_count=8192)
+    study = run_rounds([], full_reward_worker_count=30, training=training)
+    pool = study.pool
+    pool.vet_workers(KEYS * is_vetted)
+    study.run_round({REFERENCE_KEY: HONEST_WORK})
+    pool.propose_entry(entries.AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
+    copies = dict.fromkeys(SYBILS[:copy_count], Work("copy"))
+    record = study.run_round(dict.fromkeys(KEYS, work) | copies)
+    assert record.header.deferred_count == len(KEYS) + copy_count
+    study.run_remaining_audits()
+    check_money(study)
+    return study.sum_vested(KEYS)
+
+
+def test_untested_copies_do_not_dilute_the_claims_of_vetted_keys():
+    expected = release_pay_beside_untested_copies(0, DIVERGED_WORK, is_vetted=True)
+    assert release_pay_beside_untested_copies(60, DIVERGED_WORK, is_vetted=True) == expected > 0

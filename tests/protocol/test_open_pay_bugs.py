@@ -7,6 +7,7 @@ from devtools.simulation import world
 from devtools.simulation.checks import is_false_update
 from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.training.procedure import TrainingConfig
+from tests.protocol.test_deferred_pay import release_pay_beside_untested_copies
 from tests.support.committees import run_hostile_round
 from tests.support.simulation import create_pool
 
@@ -41,3 +42,9 @@ def test_colluders_zero_no_honest_update_under_open_training(strategy):
     record = run_hostile_round(pool, strategy, 300)
     reasons = {u.zero_reason for u in record.body.updates if not is_false_update(record, u)}
     assert reasons <= {None, ZeroReason.NO_GAIN}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="untested-copies-dilute-claims")
+def test_untested_copies_do_not_dilute_the_claims_of_honest_newcomers():
+    expected = release_pay_beside_untested_copies(0, HONEST_WORK, is_vetted=False)
+    assert release_pay_beside_untested_copies(60, HONEST_WORK, is_vetted=False) >= 0.99 * expected

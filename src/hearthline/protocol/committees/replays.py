@@ -96,6 +96,7 @@ class RoundReplays:
         self._covered_count = count_covered_updates(opening.parameters, validator_count)
         self._budget = ReplayBudget(registry, seed)
         self._has_room = False  # for the votes of keys that reserve after the cutoff
+        self._late_keys: set[PublicKey] = set()
         self._sample_auditors: dict[PublicKey, tuple[int, ...]] = {}  # in the order of the draw
         self._vote_starts: dict[PublicKey, AuditProgress] = {}
         self._announced_validators: set[int] = set()
@@ -137,6 +138,7 @@ class RoundReplays:
 
     def add_late_key(self, key: PublicKey) -> None:
         """Announce a vote for a key that reserves after the cutoff, while all keys are covered."""
+        self._late_keys.add(key)
         if self._has_room and len(self._vote_starts) < self._covered_count:
             self._announce_vote(key)
 
@@ -177,17 +179,9 @@ class RoundReplays:
         ]
         # A pool too small for a colluder always waits, since one absent validator is a large share.
         may_have_colluders = len(self._registry.keys) * COLLUDING_PERCENT >= 100
-        if self.are_awaited and may_have_colluders and self._wait_end_ms is None:
-            auditors = set().union(*map(self._list_first_auditors, self._tasks))
-            busy = {
-                validator
-                for vote in self._open_votes
-                for validator in vote.awaited.intersection(
-                    self._list_first_auditors(vote.shard.worker)
-                )
-            }
-            if 2 * len(busy) < len(auditors):
-                self._wait_end_ms = 2 * self._registry.clock_ms - self._opened_ms
+        is_waiting = self.are_awaited and may_have_colluders and self._wait_end_ms is None
+        if is_waiting and self._have_most_auditors_answered():
+            self._wait_end_ms = 2 * self._registry.clock_ms - self._opened_ms
 
     def discard_results(self) -> None:
         """Make the votes so far inconclusive, since they may rely on discarded suspensions."""
@@ -298,6 +292,22 @@ class RoundReplays:
     def _list_first_auditors(self, key: PublicKey) -> list[int]:
         auditors = self._vote_starts[key].order[: self._vote_size]
         return [self._registry.indexes[auditor] for auditor in auditors]
+
+    def _have_most_auditors_answered(self) -> bool:
+        """Return whether most first auditors have answered, and a third of those of each vote.
+
+        Votes on short shards finish early, so they do not show how long the others need. A key that
+        reserved after the cutoff must not extend the wait.
+        """
+        busy_auditors: set[int] = set()
+        for vote in self._open_votes:
+            key = vote.shard.worker
+            awaited = vote.awaited.intersection(self._list_first_auditors(key))
+            if 3 * len(awaited) > 2 * self._vote_size and key not in self._late_keys:
+                return False
+            busy_auditors |= awaited
+        auditors = set().union(*map(self._list_first_auditors, self._tasks))
+        return 2 * len(busy_auditors) < len(auditors)
 
     def _confirm_vote(self, update: RevealedUpdate) -> ConfirmedVote | None:
         """An unvetted key may always cheat, so only the result of its vote gives it weight."""

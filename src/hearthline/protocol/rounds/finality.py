@@ -314,6 +314,7 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     pool.reference = compute_next_reference(body)
     pool.schedule = advance_schedule(body.opening, header)
     pool.progress.add_round(body.opening.parameters, header)
+    pool.progress.update_last_payout(header, body.updates)
     pool.established.add_round(body, header)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
     departed_count = pool.vesting.count_departed_accounts(count_accepted_sequences(body).keys())

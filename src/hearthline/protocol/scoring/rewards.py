@@ -85,10 +85,12 @@ def _limit_rewards(rewards: Sequence[int], shares: Sequence[int], budget: int) -
 
 
 def _get_tier(update: PayInput) -> int:
-    """Return 0 for pending pay, 2 for a claim that costs nothing to make, and 1 for any other."""
+    """Return 0 for pending pay, 1 for a vetted key's claim, 3 for a suspect claim, and else 2."""
     if update.deferral_reason is None:
         return 0
-    return 2 if update.deferral_reason.is_failed_test and not update.standing.is_vetted else 1
+    if update.standing.is_vetted:
+        return 1
+    return 3 if update.deferral_reason.is_failed_test else 2
 
 
 def compute_worker_rewards(
@@ -102,7 +104,7 @@ def compute_worker_rewards(
     parameters, credits = opening.parameters, compute_paid_credits(opening, updates)
     reward = compute_reward_pools(parameters, parameters.round_reward)[0]
     budget = compute_reward_pools(parameters, opening.reward_budget)[0]
-    tiers, totals = list(map(_get_tier, updates)), [0, 0, 0]
+    tiers, totals = list(map(_get_tier, updates)), [0, 0, 0, 0]
     for tier, credit in zip(tiers, credits, strict=True):
         totals[tier] += credit
     divisors = [max(1, total) for total in itertools.accumulate(totals)]

@@ -6,7 +6,7 @@ import msgspec
 
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import RoundHeader
+from hearthline.protocol.records import RoundHeader, UpdateResult
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
 
@@ -14,7 +14,7 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
     """What the pool has spent and achieved. Losses are in units of 1e-9 nats."""
 
     spent_amount: int = 0  # all rewards that were not forfeited
-    last_payout: int = 0  # of the last round that accepted an update
+    last_payout: int = 0  # with credible claims, of the last round that paid for an update
     trained_round_count: int = 0  # rounds that accepted an update
     loss: int | None = None  # the latest evaluation loss
     plateau_loss: int | None = None  # the loss at the last progress
@@ -34,7 +34,6 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
             self.loss = header.evaluation_loss
         if not header.accepted_count:
             return
-        self.last_payout = payout
         self.trained_round_count += 1
         if header.evaluation_loss is None:
             return
@@ -46,6 +45,17 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
             self.plateau_loss, self.plateau_round_count = header.evaluation_loss, 0
         else:
             self.plateau_round_count += 1
+
+    def update_last_payout(self, header: RoundHeader, updates: Iterable[UpdateResult]) -> None:
+        """Estimate the next round's cost. Suspect claims are free to make, so they do not count."""
+        amount = header.worker_reward + sum(
+            item.deferred_reward
+            for item in updates
+            if item.deferral_reason
+            and (item.standing.is_vetted or not item.deferral_reason.is_failed_test)
+        )
+        if amount:
+            self.last_payout = amount + header.validator_reward
 
     def defer_plateau(self, parameters: Parameters) -> None:
         """Measure progress from the loss after `plateau_rounds` further rounds.
