@@ -21,8 +21,22 @@ These are the limits for the stand-in model, whose `evaluation_time_ms` was 6,08
 | 40 | 10 | 63 | 15 |
 | 400 | 2, with the votes on newcomers | 189 | 10 |
 
-The rule is a calculation from the cost model. Neither the share of rounds that fall back on the slowest validators, nor what the
-shorter shards cost in learning per round, has been measured.
+The rule is a calculation from the cost model. The share of rounds that fall back on the slowest validators has not been measured.
+
+## What the shorter shards cost
+
+`certification_study launch --keys 12 --validators 4 --seed 2207` on the dictionary, with the tiny model and one seed. Every round merged all 12 updates.
+
+| Shard | Loss in round 10 | 20 | 30 | 33 | Rounds that 688 needs for that last loss |
+|---|---|---|---|---|---|
+| 688 | 1.818 | 1.728 | 1.702 | 1.698 | |
+| 136 | 1.916 | 1.811 | 1.769 | 1.766 | 17 |
+| 64 | 1.963 | 1.867 | 1.808 | 1.803 | 12 |
+
+So certification costs no learning [at equal shards](certification-study.md#learning-from-the-launch), but these defaults make a small pool two to three times
+slower per round. The goal, version 4's round-30 loss within 33 rounds, is missed with each version's own defaults. We had relied on the equal shards,
+and on an earlier finding that long shards gain little. Larger pools were not measured. Not tried: sizing for the validators' measured speed
+instead of a third of it, and a smaller sample for few validators.
 
 ## Options and wrong guesses
 

@@ -83,6 +83,8 @@ async def test_nodes_keep_and_repair_updates_that_the_bucket_refuses(
         )
         await wait_until(lambda: len(cluster.list_holders(submission.blob)) == 3)
         assert "403" in cluster.processes.get_log_path("storage-1").read_text()
+        async with cluster.session.get(f"{cluster.client.urls['storage-1']}/metrics") as response:
+            assert "\nhearthline_storage_log_archive_failures " in await response.text()
 
 
 def test_missing_credentials_are_named(monkeypatch):
