@@ -105,6 +105,9 @@ send-by were acknowledged. Of the later ones, 64 of 753 commits and 18 of 1,030 
 - That a majority of busy nodes and a minority of failed ones never move a deadline. In 4 of 2,100 simulated rounds they did: busy nodes that are still down when
   the others have recovered count as interrupted. Without that, a failed node that never reports would hide an outage.
 
+A property test later found that outages which are reported together were counted twice: the first moved the deadline past the time of the
+report, and the others added their durations to that. A fault of 126 s moved it by 219 s. No outage now leaves more than one window.
+
 ## Expectations that changed
 
 | Scenario | Before | Now |

@@ -1,10 +1,14 @@
 import signal
 
 import pytest
+from hypothesis import settings
 
 import hearthline.model  # noqa: F401  # pins the CPU kernels before any test imports torch
 
 SLOW_DIRECTORIES = ["faults", "system", "operations", "bench", "model", "replication"]
+
+# Fixed examples and no time limits. `--hypothesis-profile default` searches at random instead.
+settings.load_profile("ci")
 
 
 def pytest_configure():

@@ -1,7 +1,7 @@
 """Deadlines that storage nodes confirm, in a pool with 9 of them."""
 
 import pytest
-from hypothesis import given, settings, strategies
+from hypothesis import example, given, settings, strategies
 from msgspec.structs import replace
 
 from devtools.simulation import world
@@ -333,6 +333,7 @@ def test_round_is_not_sealed_while_a_majority_cannot_log_its_reveals():
 
 
 @settings(deadline=None)
+@example([(250, 0, False, 1), (900, 6, False, 11), (7000, 1, True, 18), (250, 5, False, 1)])
 @given(
     strategies.lists(
         strategies.tuples(

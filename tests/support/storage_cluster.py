@@ -289,9 +289,10 @@ class StorageCluster:
             await self.coordinator.append_entries(
                 [entries.SetParameters(parameters), entries.SetPaused(False)]
             )
-            await self.wait_for_status(lambda status: status.round_number == self.round_number)
+            # The acknowledgement waits for the log archive, so a short round may already be over.
+            status = await self.wait_for_status(lambda item: item.round_number >= self.round_number)
             await self.coordinator.append_entries([entries.SetPaused(True)])
-            if await self._submit_commits(submissions):
+            if status.round_number == self.round_number and await self._submit_commits(submissions):
                 await self.wait_for_status(lambda status: status.phase is not Phase.COMMIT)
                 return submissions
             parameters = replace(parameters, commit_window_ms=2 * parameters.commit_window_ms)

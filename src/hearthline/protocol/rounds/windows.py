@@ -189,10 +189,13 @@ class Windows:
         return self.deadlines.commit_deadline_ms if is_commit else self.deadlines.reveal_deadline_ms
 
     @property
-    def _margin_ms(self) -> int:
+    def _window_ms(self) -> int:
         is_commit, parameters = self._phase is Phase.COMMIT, self._parameters
-        window_ms = parameters.commit_window_ms if is_commit else parameters.reveal_window_ms
-        return compute_retry_margin_ms(parameters, window_ms)
+        return parameters.commit_window_ms if is_commit else parameters.reveal_window_ms
+
+    @property
+    def _margin_ms(self) -> int:
+        return compute_retry_margin_ms(self._parameters, self._window_ms)
 
     @property
     def _write_quorum(self) -> int:
@@ -275,6 +278,8 @@ class Windows:
         self._outage_count += start_ms > self._counted_until_ms or not self._outage_count
         deadline_ms = self._deadline_ms + end_ms - max(start_ms, self._counted_until_ms)
         now_ms = max(end_ms, previous_ms)
+        # Of several outages that are reported late, the first has moved the deadline past them all.
+        deadline_ms = min(deadline_ms, max(self._deadline_ms, now_ms + self._window_ms))
         if self._outage_count > MAX_RETRY_PERIODS:
             deadline_ms = max(deadline_ms, now_ms + 1)
         elif self._phase is Phase.COMMIT or cause is ExtensionCause.LOG_OUTAGE:
