@@ -10,6 +10,7 @@ from pathlib import Path
 from hearthline.protocol.errors import HearthlineError
 
 _CLONE_NEWTIME = 0x0000_0080
+_CLONE_FS = 0x0000_0200
 _CLONE_NEWNS = 0x0002_0000
 _CLONE_NEWNET = 0x4000_0000
 
@@ -51,6 +52,8 @@ def isolate_thread() -> Iterator[None]:
             yield
         finally:
             enter_namespace(network.fileno())
+            # setns refuses while another thread, even an exiting one, shares the root directory.
+            _call_libc("unshare", _CLONE_FS)
             enter_namespace(mounts.fileno())
             os.chdir(working_directory)
 

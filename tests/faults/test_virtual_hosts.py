@@ -76,6 +76,13 @@ def test_full_disk_refuses_writes_until_it_is_freed(tmp_path):
         assert path.write_bytes(b"data") == 4
 
 
+def test_isolation_ends_while_a_thread_that_it_started_is_running():
+    namespace = os.readlink("/proc/thread-self/ns/mnt")
+    with ThreadPoolExecutor(1) as executor, isolate_thread():
+        assert executor.submit(os.readlink, "/proc/thread-self/ns/mnt").result() != namespace
+    assert os.readlink("/proc/thread-self/ns/mnt") == namespace
+
+
 def test_hung_disk_blocks_writes_until_it_is_released(tmp_path):
     path = tmp_path / "disk" / "file"
     with isolate_thread(), ThreadPoolExecutor(1) as executor:
