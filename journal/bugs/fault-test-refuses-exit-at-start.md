@@ -11,6 +11,9 @@
   with its host, and all checks apply to it. Any other exit fails the run as before. The seed then passed.
 - **The same with a full disk:** In seed 111008, a coordinator started just as its disk was filled, and exited with ENOSPC. `full_disk` now has the same rule.
   SQLite words both errors in its own way, which counts too.
+- **A wrong message in the product:** A CI run failed a validator's disk while it loaded the model, and it exited with "No such file or directory".
+  safetensors words every failed `open` that way. After a failure, `load_base_model` now opens the files itself,
+  and reports that error. The test's rule is unchanged; `tests/faults/test_read_errors.py` fails the disk at that call. A sweep over 81 points of the load gave EIO or success each time.
 - **Rejected:** Delaying the fault until the node has started changes the schedule, and leaves this case untested. Retrying in
   the node duplicates its supervisor, and an aborted file system cannot be unmounted while it holds a file there.
 - **Test:** `tests/faults/test_starting_nodes.py`, which fails the disks of all four roles in this way

@@ -5,4 +5,4 @@
 - **Cause:** SQLite reports EIO on a read as corruption, which is no `OperationalError`.
 - **Fix:** Every database error makes the log unavailable, and is logged once.
 - **Cost:** A log that is really corrupt is retried instead of ending the process.
-- **Test:** `tests/faults/test_log_read_errors.py`
+- **Test:** `tests/faults/test_read_errors.py`

@@ -3,6 +3,7 @@
 import textwrap
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 from hearthline.protocol.errors import HearthlineError
 
@@ -24,3 +25,17 @@ def explain_library_errors(failure: str) -> Iterator[None]:
         raise
     except Exception as error:
         raise HearthlineError(f"{failure}: {summarize_error(error)}") from error
+
+
+@contextmanager
+def report_unreadable_files(directory: Path) -> Iterator[None]:
+    """After an exception, raise the OSError of a file in `directory` that cannot be opened.
+
+    safetensors reports a disk error or a denied permission as a missing file.
+    """
+    try:
+        yield
+    except Exception:
+        for path in filter(Path.is_file, directory.iterdir()):
+            path.open("rb").close()
+        raise

@@ -18,7 +18,7 @@ from hearthline.model import normalization
 from hearthline.model.adapter import Adapter, build_tensor_name, split_vector
 from hearthline.model.kernels import use_reproducible_kernels
 from hearthline.model.layers import FrozenLinear, LoraLinear, TokenLosses
-from hearthline.model.library_errors import explain_library_errors
+from hearthline.model.library_errors import explain_library_errors, report_unreadable_files
 from hearthline.model.targets import find_target_layers
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
@@ -55,7 +55,8 @@ def _read_json(path: Path) -> dict[str, Any]:
 def load_base_model(base_directory: Path, model_class: Any = AutoModelForCausalLM) -> Any:
     """Load a frozen causal language model in float32 with eager attention."""
     disable_progress_bar()  # type: ignore[no-untyped-call]
-    with explain_library_errors(f"cannot load a causal language model from {base_directory}"):
+    failure = f"cannot load a causal language model from {base_directory}"
+    with explain_library_errors(failure), report_unreadable_files(base_directory):
         _check_base_files(base_directory)
         loaded = model_class.from_pretrained(
             base_directory,
