@@ -40,9 +40,7 @@ The closing is a heartbeat and no entry of its own, so it cannot overtake the in
 | The node connects to the coordinators' ports | Not built. A coordinator on its own host always answers, and silently dropped ones never do. |
 | **Each acknowledgement has the log's uptime, and the node asks a peer meanwhile** | It was interrupted if the log ran without it, or if no peer or worker reached it either. |
 
-The peer is in another site if there is one, since an isolated site's nodes still reach each other. Two cuts remain that look like something else; the
-[bug's file](bugs/log-outage-reopens-reveal-window.md) has them. A late reveal would prove that a node is reachable, but one from inside the same
-cut proves nothing, and an error in that direction loses honest work.
+The peer is in another site if there is one, since an isolated site's nodes still reach each other. [Two cuts](#a-cut-between-storage-and-the-log) look like something else.
 
 **The seal and a silent node.**
 
@@ -60,6 +58,31 @@ length, and a commit window for 20 s more than its own. Before, each outage left
 was rejected: whoever can cause five could then void a round's rewards, and could still hold the round with one long outage.
 
 **Arrival times from the kernel** stay. Without them, a paused node of `tests/storage/test_receive_buffers.py` or K4 loses every reveal in its sockets.
+
+## A cut between storage and the log
+
+A node that a running log has missed may have been cut from the workers too, or not. It first assumed so, and late reveals counted. It now records
+when a worker reached it: bytes of a reveal, a question about an upload, or a poll for a result. Only over 3 s without the log and without a worker is an
+interruption. A node without workers asks random peers for their latest contact, since a small pool's workers reach few of its nodes.
+
+| Option | Result |
+|---|---|
+| Any contact excuses the whole gap | Not built. After a real cut, a worker's retransmission can arrive seconds before the node's stream has reconnected. |
+| Workers carry a fresh signed time from the coordinators | Not built. It proves that a client is outside the cut, but a late worker simply carries none. |
+| A late reveal during the cut bars its key from the repeated window | Not built. Its sender waits until the cut has ended. |
+| **Each long silence counts, and reference workers end none** | They often share the storage nodes' network, so they prove nothing about the others. |
+
+Two pairs of histories give every server the same input, so no rule is right in both:
+
+| One history | The other | Chosen |
+|---|---|---|
+| The log is down, and the workers are cut from storage | The log is down, and they send late | The deadline stays. Otherwise every log outage pays late reveals. |
+| Storage is cut from a running log and from all workers | It is cut from the log, and no worker sends anything | The window is repeated. Otherwise a failed switch ends a round without its reveals. |
+
+In the first pair, validators could testify that they reached no storage. That needs a new signed message and a quorum rule, and still says nothing about the workers' links.
+
+Keeping the deadline exposed a loss that the repetition had hidden. During the cut, the writer logs every node as stopped, so the seal followed the first five
+of nine that returned, without the others' reveals. Once stops leave no quorum, the seal now ignores them.
 
 ## Measurements
 

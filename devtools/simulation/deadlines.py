@@ -113,6 +113,7 @@ class WindowSimulation:
         reservations = [world.build_reservation(machine.pool_id, opening, key) for key in keys]
         machine.apply_batch(entries.Batch(0, [*reservations]))
         self._status, self._faults, self._now_ms = machine.get_status(), faults, 0
+        self._rng = rng
         self._published = opening.deadlines
         self._nodes = {name: _Node(name, HeartbeatPlanner(name), self._status) for name in names}
         self._commits: dict[PublicKey, Message] = {}
@@ -156,7 +157,7 @@ class WindowSimulation:
         if not is_refused and node.action in (None, "pause", "busy", "log_cut"):
             key = (isinstance(message.entry, entries.CommitEntry), message.entry.message.key)
             node.received.setdefault(key, (message, self._now_ms))
-            node.planner.record_contact()
+            node.planner.record_worker_contact()
 
     def _run_node(self, node: _Node) -> None:
         now_ms = self._now_ms
@@ -174,6 +175,9 @@ class WindowSimulation:
                 node.has_clock = True
         if planner.needs_contact and self._count_copies(node) >= min(2, len(self._nodes)):
             planner.record_contact()
+        if planner.needs_worker_contact:
+            peer = self._rng.choice(self._list_reachable_nodes(node))
+            planner.record_worker_contact(peer.planner.worker_contact_ms)
         if node.is_probing != (node.action == "proxy"):
             node.is_probing = not node.is_probing
             (planner.start_operation if node.is_probing else planner.finish_operation)("probe")
@@ -196,8 +200,11 @@ class WindowSimulation:
             node.unsent.append(heartbeat)
 
     def _count_copies(self, node: _Node) -> int:
+        return len(self._list_reachable_nodes(node))
+
+    def _list_reachable_nodes(self, node: _Node) -> list[_Node]:
         actions = _REACHABLE_PEERS.get(node.action, (None, "log_cut"))
-        return sum(peer is node or peer.action in actions for peer in self._nodes.values())
+        return [peer for peer in self._nodes.values() if peer is node or peer.action in actions]
 
     def _append_batch(self) -> bool:
         """Log what has reached the writer, and return whether that seals the round."""

@@ -10,7 +10,7 @@
 - **Failed attempt:** Large bodies first skipped the queue. A tester's flood of 16,385-byte bodies then reopened the reveal window.
 - **Open:** The wait still grows with the number of connections. 8,000 on each of two nodes, on four shared cores, delayed the
   close of the commits, and so the reveal window, by 5.2 s. One read of each connection is also in memory at once: on loopback,
-  2,000 unsigned uploads added 412-550 MiB, against 982 MiB in 0.3.0 (`tests/storage/test_open_storage_bugs.py`, expected to fail).
+  2,000 unsigned uploads added 412-550 MiB, against 982 MiB in 0.3.0, until [that was bounded](unsigned-uploads-take-memory.md).
 - **Why the wait stays (an argument, not measured):** A node cannot tell an empty commit from a real one before it has read it, so reading all
   timely requests takes time in proportion to their number. Closing the window earlier drops real commits that wait behind the flood; a similar
   change [lost two](commit-burst-moves-deadline.md). A limit on connections refuses honest keys instead, since they are anonymous until read, and

@@ -13,7 +13,7 @@
   With the extension, none did. The likely cause is that a saturated node cannot finish every TLS handshake before the
   deadline, so those commits get no timely stamp. A lost commit is worse than a delay, so this was undone.
 - **Test:** `tests/storage/test_repeated_commits.py::test_concurrent_commits_with_equal_declarations_share_their_copies`.
-  Expected to fail: `tests/storage/test_open_storage_bugs.py::test_slow_copies_of_commits_move_no_deadline`, which delays the
+  And `tests/storage/test_commit_bursts.py::test_slow_copies_of_commits_move_no_deadline`, which delays the
   copies in place of a burst.
 
 Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed), and its tests have moved.

@@ -8,7 +8,8 @@
   restart of all coordinators from 8 s before the deadline, a reveal that was 1 s late counted without any extension.
 - **Fix:** [Nodes report their own interruptions](../window-closing.md), and a silent log is none. In a reveal window, the first writer after an outage
   catches up with the nodes' clocks, at most to the deadline.
-- **Still open:** A running log that is cut from a majority of the storage hosts repeats the window, whether or not workers reach them. And a cut
-  between the workers and that majority is not seen during a log outage if the hosts reach each other, in all their sites. Release 0.4.0 extended
-  the window then, as after every log outage. Both are expected failures in `tests/protocol/test_simulated_deadlines.py`.
-- **Test:** `tests/storage/test_log_outages.py::test_lost_quorum_keeps_a_late_reveal_late`
+- **Third cause:** A node that a running log had missed reported the whole gap, although workers reached it. It now reports only the parts
+  [without a worker](../window-closing.md#a-cut-between-storage-and-the-log).
+- **Limit:** A cut between the workers and storage is not seen during a log outage. The servers then receive exactly what they would from workers
+  that send late. Release 0.4.0 extended the window after every log outage, which is this bug.
+- **Tests:** `tests/storage/test_log_outages.py`, `tests/protocol/test_simulated_deadlines.py`

@@ -10,9 +10,9 @@
 - **Found by reading, and fixed:** A body's timeout could expire on a resumed node before it polled the socket. A worker closed its timely
   transfer 15 s after the deadline, although the seal waits 20 s.
 - **Cost:** A majority that is silent for `failover_ms` with unread timely bytes repeats the window: 22 s in the case above, in which late reveals count.
-- **Not fixed:** If the window is not repeated, a sender that closes its TLS connection after the deadline, before the node has read it, is late.
+- **Limit:** If the window is not repeated, a sender that closes its TLS connection after the deadline, before the node has read it, is late.
   The kernel keeps only a socket's last arrival time. The standard worker keeps the connection open.
-  Expected to fail: `tests/storage/test_short_outages.py::test_unread_reveal_stays_timely_if_its_sender_closes_the_tls_connection`.
+  `tests/storage/test_short_outages.py::test_unread_reveal_is_dated_by_the_last_byte_of_its_connection` has that sender beside a late one.
 - **Failed attempt at that:** `SO_TIMESTAMPNS` stamps each buffer of the receive queue, but the kernel appends later bytes to the last unread
   buffer and gives it their time. On loopback, with bodies of 1 kB to 2.2 MB, the body's last byte had its own time in 40 of 40 trials, and
   the later time in 40 of 40 when 24 bytes and a close followed after 100 ms. An earlier byte's time proves nothing about the last one.

@@ -1,4 +1,4 @@
-# Each unsigned upload briefly takes 0.25 MiB (open)
+# Each unsigned upload briefly took 0.25 MiB
 
 - **Found by:** a tester who did not write the code.
 - **How it showed:** 2,000 simultaneous unsigned uploads added 412-550 MiB to a storage node.
@@ -10,5 +10,10 @@
   timely reveal under TLS, a test of a paused node saw a deadline move, and a test hung, apparently the burst of reveals under
   TLS. All three passed in one run without the change, under another load. The cause was not found, and a lost reveal is worse
   than this memory.
-- **Test:** Expected to fail:
-  `tests/storage/test_open_storage_bugs.py::test_memory_of_unsigned_uploads_does_not_grow_with_their_count`
+- **Fix:** The read that brings a body over 32 KiB also checks its head. Bodies without a signature or token share 8 MiB until their handlers
+  start, and further ones are refused and freed within that read. Signed uploads are read exactly as before.
+- **Second cause:** aiohttp buffered one read of every refused body before it discarded them, and an idle connection kept an unread body.
+  With the first part alone, 1,000 oversized commits still added 69 MiB. Both are now discarded on arrival.
+- **Cost:** One more signature check for an upload whose first read is large; not timed.
+- **Limit:** Anybody can sign with a new key. Such uploads count against the limits of unchecked reveals and of the admission queue instead.
+- **Test:** `tests/storage/test_unsigned_uploads.py`

@@ -52,16 +52,37 @@ def test_fault_that_stops_no_upload_leaves_late_reveals_late(action, targets, le
     assert count_lost_reveals(result) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a cut from workers")
-def test_cut_between_all_storage_and_a_running_log_leaves_late_reveals_late():
-    span_ms = (DEADLINE_MS - 2000, DEADLINE_MS + 15_000)
-    assert not count_late_receipts(run_round([Fault("log_cut", name, *span_ms) for name in NAMES]))
+@pytest.mark.parametrize("lead_ms", [10_000, 2000, 500])
+@pytest.mark.parametrize("stagger_ms", [0, 1000])
+@pytest.mark.parametrize("count", [7, 9])
+def test_cut_between_storage_and_a_running_log_leaves_late_reveals_late(count, stagger_ms, lead_ms):
+    faults = [
+        Fault("log_cut", name, DEADLINE_MS - lead_ms, DEADLINE_MS + 10_000 + index * stagger_ms)
+        for index, name in enumerate(NAMES[:count])
+    ]
+    result = run_round(faults)
+    assert (result.status.extension_ms, count_late_receipts(result)) == (0, 0)
+    assert count_lost_reveals(result) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a log outage")
-def test_cut_between_all_storage_and_the_workers_during_a_log_outage_loses_no_reveal():
+def test_cut_from_the_workers_within_a_cut_from_the_log_loses_no_reveal():
+    faults = [Fault("log_cut", name, DEADLINE_MS - 10_000, DEADLINE_MS + 15_000) for name in NAMES]
+    faults += [Fault("cut", name, DEADLINE_MS - 5500, DEADLINE_MS + 2000) for name in NAMES]
+    assert count_lost_reveals(run_round(faults)) == 0
+
+
+def test_cut_from_the_workers_during_a_log_outage_equals_workers_that_send_late():
+    """The servers log the same in both cases, and late workers must not get a new window."""
     span_ms = (DEADLINE_MS - 7000, DEADLINE_MS + 15_000)
-    run_round([Fault("cut", name, *span_ms) for name in (LOG, *NAMES)])
+    cut, late = (
+        WindowSimulation(PARAMETERS, 9, faults, [(9000, 9000), (9000, lead_ms)]).run_until_seal()
+        for faults, lead_ms in [
+            ([Fault("cut", name, *span_ms) for name in (LOG, *NAMES)], FAILOVER_MS),
+            ([Fault("kill", LOG, *span_ms)], -15_000),
+        ]
+    )
+    assert (cut.status.extension_ms, cut.status.reveal_count) == (0, 1)
+    assert cut.status == late.status
 
 
 @pytest.mark.parametrize("has_log", [False, True])

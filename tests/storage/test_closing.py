@@ -3,6 +3,7 @@
 import pytest
 
 from hearthline.protocol.records import Phase
+from hearthline.protocol.rounds.outages import merge_intervals
 from hearthline.storage.closing import MAX_PENDING_KEYS
 from tests.support.scripted_node import ScriptedNode
 
@@ -93,3 +94,28 @@ def test_closing_waits_for_a_probe_only_until_that_is_an_interruption():
     while (entry := node.acknowledge_heartbeat()).drained_ms <= DEADLINE_MS:
         assert entry.interruptions == ()
     assert entry.interruptions == ((start_ms, node.now_ms),)
+
+
+@pytest.mark.parametrize(
+    ("contacts_ms", "expected_ms"),
+    [
+        pytest.param(range(1000, 12_000, 2500), [], id="throughout"),
+        pytest.param([2000, 4000], [(4750, None)], id="until-a-cut"),
+        pytest.param([2000, 9000, 11_000], [(2750, 9000)], id="around-a-cut"),
+        pytest.param([500], [(750, None)], id="before-the-silence"),
+    ],
+)
+def test_running_log_interrupts_a_node_only_while_no_worker_reaches_it(contacts_ms, expected_ms):
+    node = ScriptedNode(DEADLINE_MS - 20_000, Phase.REVEAL, DEADLINE_MS)
+    node.acknowledge_heartbeat()
+    start_ms = node.now_ms
+    for contact_ms in contacts_ms:
+        node.run_until(start_ms + contact_ms, has_contact=True)
+        node.planner.record_worker_contact()
+    node.run_until(start_ms + 12_000, has_contact=True)
+    entries = [node.acknowledge_heartbeat()]
+    end_ms = node.now_ms - start_ms
+    entries.append(node.acknowledge_heartbeat())
+    intervals = merge_intervals(item for entry in entries for item in entry.interruptions)
+    expected = [(start_ms + a, start_ms + (b or end_ms)) for a, b in expected_ms]
+    assert intervals == expected

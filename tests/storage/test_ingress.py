@@ -12,6 +12,7 @@ from hearthline.storage.ingress import Ingress
 
 BYTES_PER_S = 100_000_000
 SIZE = 40_000_000  # 0.4 s
+KEY = (1, "worker")
 
 
 @contextlib.asynccontextmanager
@@ -25,10 +26,11 @@ async def create_ingress(remaining_ms, upload_count):
     context.status.reveal_deadline_ms = remaining_ms
     context.coordinator.get_max_pool_time_ms.return_value = 0
     ingress = Ingress(context, Mock())
+    ingress.get_arrival_ms = lambda request: 0
     request = Mock(content=Mock(readany=AsyncMock(return_value=b"x")))
     async with contextlib.AsyncExitStack() as stack:
         for _ in range(upload_count):
-            chunks = ingress.read_reveal(request, object(), SIZE)
+            chunks = ingress.read_reveal(request, (1, object()), SIZE)
             await anext(await stack.enter_async_context(contextlib.aclosing(chunks)))
         yield ingress
 
@@ -66,16 +68,15 @@ async def test_timely_retry_waits_for_the_unread_bytes_of_its_upload(monkeypatch
         return b"x"
 
     async def read_body():
-        async for _ in ingress.read_reveal(Mock(content=Mock(readany=read_byte)), "key", 100):
+        async for _ in ingress.read_reveal(Mock(content=Mock(readany=read_byte)), KEY, 100):
             pass
 
     async with create_ingress(1000, 0) as ingress:
-        ingress.get_arrival_ms = lambda request: 0
         task = asyncio.create_task(read_body())
         await asyncio.sleep(0)
-        await ingress.wait_for_earlier_bytes(Mock(), "other key")
+        await ingress.wait_for_earlier_bytes(Mock(), (1, "other"))
         assert ingress.reveal_size == 0
-        await ingress.wait_for_earlier_bytes(Mock(), "key")
+        await ingress.wait_for_earlier_bytes(Mock(), KEY)
         assert ingress.reveal_size == unread_size
         task.cancel()
 
@@ -83,10 +84,9 @@ async def test_timely_retry_waits_for_the_unread_bytes_of_its_upload(monkeypatch
 async def test_retry_does_not_wait_for_a_body_that_ended_inside_a_chunk(monkeypatch):
     monkeypatch.setattr("hearthline.storage.ingress._get_data_age_s", lambda request: 3600)
     async with create_ingress(1000, 0) as ingress:
-        ingress.get_arrival_ms = lambda request: 0
         request = Mock(content=Mock(readany=AsyncMock(return_value=b"x")))
-        await anext(chunks := ingress.read_reveal(request, "key", SIZE))
-        retry = asyncio.create_task(ingress.wait_for_earlier_bytes(Mock(), "key"))
+        await anext(chunks := ingress.read_reveal(request, KEY, SIZE))
+        retry = asyncio.create_task(ingress.wait_for_earlier_bytes(Mock(), KEY))
         await asyncio.sleep(0)
         assert not retry.done()
         await chunks.aclose()
@@ -95,8 +95,8 @@ async def test_retry_does_not_wait_for_a_body_that_ended_inside_a_chunk(monkeypa
 
 async def test_each_concurrent_request_waits_for_one_predecessor():
     async def start_upload():
-        await ingress.wait_for_earlier_bytes(request, "key")
-        await anext(chunks := ingress.read_reveal(request, "key", SIZE))
+        await ingress.wait_for_earlier_bytes(request, KEY)
+        await anext(chunks := ingress.read_reveal(request, KEY, SIZE))
         return chunks
 
     async def wait_until_read(bodies, time_s):

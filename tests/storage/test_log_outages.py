@@ -5,10 +5,12 @@ import contextlib
 
 import aiohttp
 import pytest
+from msgspec.structs import replace
 
 from hearthline.pool.config import build_local_config
 from hearthline.protocol.records import Phase
 from tests.support.storage_cluster import PARAMETERS, read_raw_response, run_cluster, wait_until
+from tests.support.tcp_proxy import TcpProxy
 
 OUTAGE_S = 8
 
@@ -52,6 +54,38 @@ async def test_lost_quorum_keeps_a_late_reveal_late(cluster, fault, recovery, co
     assert ["signature" in response for response in responses] == [True, False]
     sealed = await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
     assert (sealed.reveal_count, sealed.reveal_deadline_ms) == (1, status.reveal_deadline_ms)
+
+
+async def test_cut_between_storage_and_a_running_log_keeps_a_late_reveal_late(tmp_path):
+    """Workers reach only one node, so the others must learn of them from it."""
+    config = build_local_config(1, 4, PARAMETERS)
+    (node,), spare = config.coordinators, config.storage[3]
+    coordinator = replace(node, url=spare.url, internal_url="", internal_listen="")
+    config = replace(config, coordinators=(coordinator,), storage=config.storage[:3])
+    async with (
+        TcpProxy(*(int(item.listen.split(":")[1]) for item in (spare, node))) as proxy,
+        run_cluster(tmp_path, value_count=10_000, config=config) as cluster,
+    ):
+        timely, late = await cluster.open_reveal_window(
+            2, reveal_window_ms=12_000, storage_timeout_ms=8000
+        )
+        status = await cluster.wait_for_deadline(-8000)
+        timely_reader, timely_writer = await cluster.send_prefix(timely, len(timely.data) - 1)
+        late_reader, late_writer = await cluster.send_prefix(late, 1000)
+        await cluster.wait_for_deadline(-4000)
+        proxy.is_forwarding.clear()
+        timely_writer.write(timely.data[-1:])
+        for offset in range(1000, 13_000, 1000):
+            late_writer.write(late.data[offset : offset + 1000])
+            await asyncio.sleep(1)
+        late_writer.write(late.data[13_000:])
+        proxy.is_forwarding.set()
+        responses = [await read_raw_response(reader) for reader in (timely_reader, late_reader)]
+        timely_writer.close()
+        late_writer.close()
+        assert ["signature" in response for response in responses] == [True, False]
+        sealed = await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+        assert (sealed.reveal_count, sealed.reveal_deadline_ms) == (1, status.reveal_deadline_ms)
 
 
 async def test_rolling_restart_of_all_servers_moves_no_deadline(cluster):

@@ -188,20 +188,7 @@ async def test_late_retry_does_not_replace_a_timely_reveal_that_is_unread(tmp_pa
         assert status.extension_ms == 0
 
 
-@pytest.mark.parametrize(
-    "late_bytes",
-    [
-        "none",
-        "duplicate",
-        "missing",
-        pytest.param(
-            "all",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the resumption is never read"
-            ),
-        ),
-    ],
-)
+@pytest.mark.parametrize("late_bytes", ["none", "duplicate", "missing", "all"])
 async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(tmp_path, late_bytes):
     async with run_cluster(tmp_path, storage_count=1, value_count=10_000) as cluster:
         reader, writer = await cluster.connect_to_node(NODE)
@@ -226,20 +213,53 @@ async def test_resumed_reveal_is_timely_although_its_prefix_is_read_late(tmp_pat
         assert ("signature" in response) is (late_bytes != "missing")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the close is the last arrival")
-async def test_unread_reveal_stays_timely_if_its_sender_closes_the_tls_connection(tmp_path):
-    async with run_cluster(tmp_path, storage_count=1, value_count=10_000, uses_tls=True) as cluster:
-        _, writer = await cluster.connect_to_node(NODE)
+async def test_split_resumption_is_timely_although_its_old_connection_completes_late(tmp_path):
+    async with run_cluster(tmp_path, storage_count=1, value_count=10_000) as cluster:
+        connections = [await cluster.connect_to_node(NODE) for _ in range(2)]
         (submission,) = await cluster.open_reveal_window(
-            reveal_window_ms=8000, storage_timeout_ms=600_000
+            reveal_window_ms=8000, storage_timeout_ms=600_000, failover_ms=60_000
         )
+        _, prefix_writer = await cluster.send_prefix(submission, 5000)
         data = submission.data
-        await cluster.wait_for_deadline(-1000)
+        await cluster.wait_for_deadline(-4000)
         cluster.processes.pause_node(NODE)
-        writer.write(cluster.encode_upload_head("/v1/reveals", submission.reveal, len(data)) + data)
+        for (_, writer), start, end in zip(connections, (5000, 9000), (9000, None), strict=True):
+            path = f"/v1/reveals?offset={start}"
+            head = cluster.encode_upload_head(path, submission.reveal, len(data) - start)
+            writer.write(head + data[start:end])
         await cluster.wait_for_deadline(100)
-        writer.close()
+        prefix_writer.write(data[5000:])
+        cluster.processes.resume_node(NODE)
+        response = await read_raw_response(connections[1][0])
+        for writer in (prefix_writer, *(writer for _, writer in connections)):
+            writer.close()
+        assert "signature" in response
+
+
+async def test_unread_reveal_is_dated_by_the_last_byte_of_its_connection(tmp_path):
+    """The kernel has one time per socket, so a late close looks like a late end of the body."""
+    async with run_cluster(tmp_path, storage_count=1, value_count=10_000, uses_tls=True) as cluster:
+        connections = [await cluster.connect_to_node(NODE) for _ in range(3)]
+        (reader, open_writer), (_, closed_writer), (_, late_writer) = connections
+        submissions = await cluster.open_reveal_window(
+            3, reveal_window_ms=8000, storage_timeout_ms=600_000
+        )
+        timely, closed, late = (
+            cluster.encode_upload_head("/v1/reveals", item.reveal, len(item.data)) + item.data
+            for item in submissions
+        )
+        await cluster.wait_for_deadline(-4000)
+        cluster.processes.pause_node(NODE)
+        open_writer.write(timely)
+        closed_writer.write(closed)
+        late_writer.write(late[:-1])
+        await cluster.wait_for_deadline(100)
+        late_writer.write(late[-1:])
+        late_writer.close()
+        closed_writer.close()
         await cluster.wait_for_deadline(300)
         cluster.processes.resume_node(NODE)
+        assert "signature" in await read_raw_response(reader)
+        open_writer.close()
         status = await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
         assert status.reveal_count == 1

@@ -56,6 +56,7 @@ class UploadState(msgspec.Struct, frozen=True):
     is_active: bool  # the node is serving a request for this reveal
     is_connected: bool  # the node's heartbeats reach the log, which does not have it as slow
     remaining_ms: int = 0  # at least, until the deadline of the open reveal window
+    worker_contact_ms: int = 0  # for peers: the latest pool time with a worker and without the log
 
 
 @dataclass

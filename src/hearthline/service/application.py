@@ -30,7 +30,7 @@ from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, Refu
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.service.admission import AdmissionQueue
 from hearthline.service.connections import Priority, find_connection, raise_open_file_limit
-from hearthline.service.http_protocol import READ_METHODS, BoundedHttpProtocol
+from hearthline.service.http_protocol import READ_METHODS, BoundedHttpProtocol, SignatureCheck
 from hearthline.service.listening import listen_on_port
 from hearthline.service.requests import SMALL_BODY_SIZE, encode_response
 from hearthline.service.timing import SHUTDOWN_TIMEOUT_S
@@ -133,6 +133,8 @@ def _create_middleware(
                 queue_name = "chunked" if "Transfer-Encoding" in request.headers else route
                 await request.app[ADMISSION_QUEUES][queue_name].admit_request(request)
             is_admitted = True
+            if isinstance(request.protocol, BoundedHttpProtocol):
+                request.protocol.release_body(request.content)
             response = await handler(request)
         except RefusedError as error:
             response = encode_response(error.refusal, error.code.http_status)
@@ -160,11 +162,13 @@ async def serve_application(
     tls: TlsConfig | None = None,
     internal_listen: str = "",
     read_buffer_size: int = _READ_BUFFER_SIZE,
+    is_signed: SignatureCheck = lambda head: True,
 ) -> AsyncIterator[int]:
     """Serve `application` on `listen` ("host:port") and yield the bound port.
 
     `internal_listen` is a second address. It has its own backlog, and its connections outlast the
-    public ones when descriptors run out.
+    public ones when descriptors run out. A large body whose head fails `is_signed` is refused at
+    once if too many such bodies wait.
     """
     raise_open_file_limit()
     runner = web.AppRunner(application, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
@@ -175,8 +179,9 @@ async def serve_application(
         BoundedHttpProtocol,
         runner.server,
         loop=asyncio.get_running_loop(),
+        is_signed=is_signed,
         logger=_logger,
-        access_log=None,  # type: ignore[arg-type]
+        access_log=None,
         auto_decompress=False,
         read_bufsize=read_buffer_size,
         keepalive_timeout=IDLE_CONNECTION_TIMEOUT_S,

@@ -1,10 +1,15 @@
 """Bounds the memory that one HTTP connection holds. aiohttp has no settings for these limits."""
 
 import asyncio
+import contextlib
+from collections.abc import Callable
+from http import HTTPStatus
 from itertools import islice
+from typing import Any
 
 import msgspec
 from aiohttp import hdrs, web
+from aiohttp.http import RawRequestMessage
 from aiohttp.streams import EMPTY_PAYLOAD, StreamReader
 from aiohttp.web_protocol import _ErrInfo
 
@@ -16,14 +21,26 @@ from hearthline.service.timing import BODY_TIMEOUT_S
 MAX_HEAD_SIZE = 2**14  # of a request line with its headers, and of all pipelined requests
 MAX_UNREAD_SIZE = 2**27  # of the responses of a process that wait for their clients
 SMALL_WRITE_SIZE = 2**14  # a connection may keep twice as much outside `MAX_UNREAD_SIZE`
+MAX_UNSIGNED_SIZE = 2**23  # of the unsigned bodies of a process that wait for their handlers
+SMALL_READ_SIZE = 2**15  # a connection may keep this much of a body outside `MAX_UNSIGNED_SIZE`
 READ_METHODS = (hdrs.METH_GET, hdrs.METH_HEAD)
 
-_HEAD_REFUSAL = msgspec.json.encode(
-    Refusal(ErrorCode.TOO_LARGE, f"the request line and headers exceed {MAX_HEAD_SIZE} bytes")
+SignatureCheck = Callable[[RawRequestMessage], bool]
+
+
+def _encode_refusal(code: ErrorCode, text: str) -> bytes:
+    body, status = msgspec.json.encode(Refusal(code, text)), HTTPStatus(code.http_status)
+    return (
+        b"HTTP/1.1 %d %s\r\nConnection: close\r\nContent-Type: application/json\r\n"
+        b"Content-Length: %d\r\n\r\n%s" % (status, status.phrase.encode(), len(body), body)
+    )
+
+
+_HEAD_RESPONSE = _encode_refusal(
+    ErrorCode.TOO_LARGE, f"the request line and headers exceed {MAX_HEAD_SIZE} bytes"
 )
-_HEAD_RESPONSE = (
-    b"HTTP/1.1 413 Content Too Large\r\nConnection: close\r\nContent-Type: application/json\r\n"
-    b"Content-Length: %d\r\n\r\n%s" % (len(_HEAD_REFUSAL), _HEAD_REFUSAL)
+_BODY_RESPONSE = _encode_refusal(
+    ErrorCode.OVERLOADED, f"waiting bodies without a signature exceed {MAX_UNSIGNED_SIZE} bytes"
 )
 
 
@@ -48,10 +65,14 @@ class _UnreadResponses:
 
 
 _unread_responses = _UnreadResponses()
+_unsigned_size = 0  # the sum over all connections
 
 
 class BoundedHttpProtocol(web.RequestHandler):
-    """Limits request heads and unread responses, and cancels the reads of a closed connection."""
+    """Limits heads, unsigned bodies and unread responses, and cancels a closed connection's reads.
+
+    The event loop reads every socket before any handler runs, so only this can limit a burst.
+    """
 
     _latest_body: StreamReader = EMPTY_PAYLOAD  # of the latest parsed request
     _is_chunked = False  # that body
@@ -60,8 +81,22 @@ class BoundedHttpProtocol(web.RequestHandler):
     _blocked_transport: asyncio.Transport | None = None  # a close keeps its unsent bytes
     _response_size = 0  # of the unstreamed body that is being sent
 
+    _waiting_head: RawRequestMessage | None = None  # of the latest body, unless admitted or signed
+    _unsigned_size = 0  # of that body, once it is large
+    _answered_body: StreamReader = EMPTY_PAYLOAD  # of the latest request that has its response
+
+    def __init__(self, *arguments: Any, is_signed: SignatureCheck, **options: Any) -> None:
+        super().__init__(*arguments, **options)
+        self._is_signed = is_signed
+
+    def release_body(self, body: StreamReader) -> None:
+        """Stop counting `body` toward `MAX_UNSIGNED_SIZE`: a handler limits it now."""
+        if body is self._latest_body:
+            self._waiting_head = None
+            self._count_unsigned_body(0)
+
     def data_received(self, data: bytes) -> None:
-        """Parse `data`, and close the connection if it exceeds `MAX_HEAD_SIZE`."""
+        """Parse `data`, and close the connection beyond `MAX_HEAD_SIZE` or `MAX_UNSIGNED_SIZE`."""
         if self._close or self._payload_parser:  # a WebSocket has its own limits
             return super().data_received(data)
         if self._has_complete_head and not self._messages:
@@ -72,7 +107,7 @@ class BoundedHttpProtocol(web.RequestHandler):
             if isinstance(message, _ErrInfo):  # a reference cycle would keep `data`
                 message.exc.__traceback__ = None
             else:
-                self._is_chunked = message.chunked
+                self._is_chunked, self._waiting_head = message.chunked, message
         bodies = [
             self._latest_body,
             *(item[1] for item in islice(self._messages, queued_count, None)),
@@ -80,17 +115,27 @@ class BoundedHttpProtocol(web.RequestHandler):
         self._head_size += len(data) + previous_size - sum(body.total_bytes for body in bodies)
         self._has_complete_head |= len(bodies) > 1
         self._latest_body = bodies[-1]
+        if len(bodies) > 1:
+            self._count_unsigned_body(0)
         pipelined_size = sum(body.total_bytes for _, body in islice(self._messages, 1, None))
         head_size = self._head_size
         if self._is_chunked and self._reading_paused and not self._latest_body.is_eof():
             # The parser holds back the rest of one read, which is counted once it is parsed.
             head_size, self._has_complete_head = 0, False
         if head_size + pipelined_size > MAX_HEAD_SIZE:
-            self._refuse_head()
+            self._refuse_request(_HEAD_RESPONSE)
+        elif self._waiting_head and self._latest_body.total_bytes > SMALL_READ_SIZE:
+            if not self._unsigned_size and self._is_signed(self._waiting_head):
+                self.release_body(self._latest_body)
+            elif self._count_unsigned_body(self._latest_body.total_bytes) > MAX_UNSIGNED_SIZE:
+                self._refuse_request(_BODY_RESPONSE)
+        elif data and self._latest_body is self._answered_body:
+            self._discard_answered_body()
         return None
 
     def connection_lost(self, exc: BaseException | None) -> None:
         """Cancel a read, such as a long poll. A write is decided even if its sender has left."""
+        self.release_body(self._latest_body)
         _unread_responses.remove_response(self._blocked_transport)
         request = self._current_request
         if request is not None and request.method in READ_METHODS and not self._payload_parser:
@@ -115,7 +160,10 @@ class BoundedHttpProtocol(web.RequestHandler):
     async def finish_response(
         self, request: web.BaseRequest, resp: web.StreamResponse, start_time: float | None
     ) -> tuple[web.StreamResponse, bool]:
-        """Send `resp`, and free its body, which an idle connection would otherwise keep."""
+        """Send `resp`, and free both bodies, which an idle connection would otherwise keep."""
+        self._answered_body = request.content
+        self.release_body(request.content)
+        self._discard_answered_body()
         if not (isinstance(resp, web.Response) and isinstance(resp.body, bytes | bytearray)):
             return await super().finish_response(request, resp, start_time)
         self._response_size = len(resp.body)
@@ -139,12 +187,27 @@ class BoundedHttpProtocol(web.RequestHandler):
         response.force_close()
         return response
 
-    def _refuse_head(self) -> None:
+    def _discard_answered_body(self) -> None:
+        """aiohttp would buffer one read of every connection before it discards them."""
+        body = self._answered_body
+        if body.exception() is None and not body.at_eof():
+            with contextlib.suppress(RuntimeError):  # aiohttp waits for bytes, so none are buffered
+                body.read_nowait()  # calls `data_received` without data
+
+    def _count_unsigned_body(self, size: int) -> int:
+        """Replace this connection's part of the total size, and return that."""
+        global _unsigned_size
+        _unsigned_size += size - self._unsigned_size
+        self._unsigned_size = size
+        return _unsigned_size
+
+    def _refuse_request(self, response: bytes) -> None:
         """Discard further bytes for a while, since a reset could overtake the refusal."""
+        self.release_body(self._latest_body)
         if self._request_in_progress or self.transport is None:
             self.force_close()
             return
-        self.transport.write(_HEAD_RESPONSE)
+        self.transport.write(response)
         self.close()
         self._messages.clear()
         self._parser, self._latest_body = None, EMPTY_PAYLOAD

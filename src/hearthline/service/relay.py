@@ -8,6 +8,7 @@ delay a round's end but cannot forge or reorder it.
 import asyncio
 import time
 from collections import defaultdict
+from collections.abc import Callable
 from functools import partial
 from typing import Annotated
 
@@ -66,10 +67,18 @@ async def wait_until_connected(coordinator: CoordinatorClient) -> None:
 
 
 class PublicationRelay:
-    """Serves `GET /v1/publication` from `coordinator`, a client with a token."""
+    """Serves `GET /v1/publication` from `coordinator`, a client with a token.
 
-    def __init__(self, coordinator: CoordinatorClient) -> None:
+    `report_key` gets the key of each request that has one.
+    """
+
+    def __init__(
+        self,
+        coordinator: CoordinatorClient,
+        report_key: Callable[[PublicKey], None] = lambda key: None,
+    ) -> None:
         self._coordinator = coordinator
+        self._report_key = report_key
         self._follower: asyncio.Task[None] | None = None
         self._latest: tuple[Publication, Raw] | None = None  # decoded, and as the pool signed it
         self._changed = Notifier()
@@ -105,6 +114,8 @@ class PublicationRelay:
 
     async def _handle_request(self, request: web.Request) -> web.Response:
         query = read_parameters(request, PublicationQuery)
+        if query.key:
+            self._report_key(query.key)
         if query.key and self._latest and (status := self._latest[0].status).mean:
             self._request_results(status.round_number, {query.key})
         (publication, signed), result = await self.wait_for_publication(query), None

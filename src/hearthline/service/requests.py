@@ -6,7 +6,7 @@ from typing import TypeVar
 
 import msgspec
 from aiohttp import web
-from aiohttp.http import HttpProcessingError
+from aiohttp.http import HttpProcessingError, RawRequestMessage
 
 from hearthline.client.wire import create_decoder
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -94,7 +94,7 @@ def encode_response(message: object, status: int = 200) -> web.Response:
     return web.Response(body=body, status=status, content_type="application/json")
 
 
-def is_operator(request: web.Request, token: str) -> bool:
+def is_operator(request: web.Request | RawRequestMessage, token: str) -> bool:
     """Return whether `request` carries `Authorization: Bearer <token>`."""
     header = request.headers.get("Authorization", "")
     return header.isascii() and hmac.compare_digest(header, f"Bearer {token}")

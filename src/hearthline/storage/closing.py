@@ -78,6 +78,8 @@ class HeartbeatPlanner:
         self._operations: dict[Hashable, _Moment] = {}
         self._acknowledgement: _Acknowledgement | None = None
         self._interruptions: list[Interval] = []  # that no acknowledged heartbeat has reported
+        self._worker_ms = 0  # the latest pool time at which a worker reached it without the log
+        self._silences: list[Interval] = []  # long times without either, before that one
         self._loss_count, self._acknowledged_loss_count = 1, 0  # a restart loses uploads
         self._sent_ms = -math.inf
         self._sent_closing: Hashable = None
@@ -90,9 +92,27 @@ class HeartbeatPlanner:
         silence_ms = self._now.idle_clock_ms - self._contact.idle_clock_ms
         return silence_ms > compute_heartbeat_lag_ms(self._tick.parameters)
 
+    @property
+    def needs_worker_contact(self) -> bool:
+        """Whether the node should ask its peers if workers reach them."""
+        return self._is_log_missed(self._now.pool_ms, self._worker_ms)
+
+    @property
+    def worker_contact_ms(self) -> int:
+        """The latest pool time at which a worker reached this node or a peer without the log."""
+        return self._worker_ms
+
     def record_contact(self) -> None:
         """Note that bytes from a worker or a peer have arrived."""
         self._has_contact = True
+
+    def record_worker_contact(self, time_ms: int | None = None) -> None:
+        """Note that a worker reaches this node now, or has reached a peer at `time_ms`."""
+        self._has_contact |= time_ms is None
+        time_ms = self._now.pool_ms if time_ms is None else min(time_ms, self._now.pool_ms)
+        if time_ms > self._worker_ms and self._is_log_missed(time_ms):
+            self._silences += self._list_silence(time_ms)
+            self._worker_ms = time_ms
 
     def record_need_for_log(self) -> None:
         """Note that the node refuses reveals until the log answers."""
@@ -148,6 +168,7 @@ class HeartbeatPlanner:
         previous, parameters = self._acknowledgement, self._tick.parameters
         if previous and pool_ms < previous.pool_ms:
             return
+        silences, self._silences = self._silences + self._list_silence(pool_ms), []
         self._acknowledgement = _Acknowledgement(pool_ms, uptime_ms, heartbeat.busy_ms)
         if previous is None:
             return
@@ -155,11 +176,28 @@ class HeartbeatPlanner:
         if not is_heartbeat_current(known_ms, self._tick.deadline_ms, pool_ms, parameters):
             self._sent_closing = None
         # If the log ran without this node, the node may have been cut off together with its peers.
+        # Only a worker shows that it was not.
         missed_ms = uptime_ms - previous.uptime_ms
         had_log_gap = missed_ms < pool_ms - previous.pool_ms
         timeout_ms = parameters.storage_timeout_ms + had_log_gap * parameters.failover_ms
         if missed_ms - (self._busy_ms - previous.busy_ms) > timeout_ms:
-            self._add_interruption(previous.pool_ms + compute_heartbeat_lag_ms(parameters), pool_ms)
+            for start_ms, end_ms in silences:
+                self._add_interruption(start_ms + compute_heartbeat_lag_ms(parameters), end_ms)
+
+    def _is_log_missed(self, time_ms: int, since_ms: int = 0) -> bool:
+        """Return whether the log was silent at `time_ms`, in a phase that only needs workers."""
+        tick, acknowledgement = self._tick, self._acknowledgement
+        if not (tick and acknowledgement) or tick.phase is not Phase.REVEAL or self._needs_log:
+            return False
+        silence_ms = time_ms - max(acknowledgement.pool_ms, since_ms)
+        return silence_ms > compute_heartbeat_lag_ms(tick.parameters)
+
+    def _list_silence(self, end_ms: int) -> list[Interval]:
+        """Return the time until `end_ms` without the log and the workers, if that is long."""
+        if not (self._tick and self._acknowledgement):
+            return []
+        start_ms = max(self._acknowledgement.pool_ms, self._worker_ms)
+        return [(start_ms, end_ms)] * (end_ms - start_ms > self._tick.parameters.storage_timeout_ms)
 
     def _advance_clock(self, tick: Tick) -> None:
         """Record every wait that has lasted too long as an interruption until now."""

@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Iterator
 
+from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.protocol.rounds.storage_health import compute_connection_timeout_ms
@@ -49,6 +50,13 @@ class HeartbeatLogger:
             yield
         finally:
             self.planner.finish_operation(key)
+
+    def record_worker_contact(self, key: PublicKey) -> None:
+        """Note a request of the worker `key`. A reference worker may share the node's network."""
+        if key in self._context.parameters.reference_workers:
+            self.planner.record_contact()
+        else:
+            self.planner.record_worker_contact()
 
     def check_connection(self) -> None:
         """Refuse if no heartbeat has been logged for longer than a failover takes."""

@@ -53,7 +53,7 @@ class HomeService:
         self._replicator = replicator
         self._heartbeats = heartbeats
         self._ingress = ingress
-        self._relay = PublicationRelay(context.coordinator)
+        self._relay = PublicationRelay(context.coordinator, heartbeats.record_worker_contact)
         self._message_limit = ConcurrencyLimit(MAX_FORWARDED_MESSAGES, "forwarded messages")
         self._key_limit = ConcurrencyLimit(MAX_RESERVATIONS_PER_KEY, "reservations per key")
         self._row_limit = ConcurrencyLimit(MAX_ROW_REQUESTS, "requests for rows")

@@ -10,10 +10,12 @@ import termios
 import time
 from collections.abc import AsyncGenerator, Collection, Hashable, Iterator
 from dataclasses import dataclass, field
+from typing import NamedTuple
 from weakref import WeakValueDictionary
 
 from aiohttp import web
 
+from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.service.admission import AdmissionQueue
 from hearthline.service.connections import wait_for_accept_queues
@@ -34,6 +36,13 @@ _MIN_RECEIVED_SHARE = 0.9  # of a body; the buffer of TLS hides a part
 _LAST_DATA_RECV = slice(52, 56)  # of Linux's struct tcp_info
 
 
+class Chunk(NamedTuple):
+    """A part of a body, and an upper bound of the pool time at which it arrived."""
+
+    data: bytes
+    arrival_ms: int
+
+
 @dataclass(eq=False)
 class _Body:
     """The body of a reveal that is being read."""
@@ -46,7 +55,10 @@ class _Body:
 
 
 class Ingress:
-    """A reveal is timely if the kernel had its last byte by the deadline, whenever it is read."""
+    """A reveal is timely if the kernel had its last byte by the deadline, whenever it is read.
+
+    Timely bytes are used first, so a late copy of them changes nothing.
+    """
 
     def __init__(self, context: NodeContext, heartbeats: HeartbeatLogger) -> None:
         self.reveal_size = 0  # bytes read since the start
@@ -134,10 +146,11 @@ class Ingress:
         self._updated_s = time.monotonic()
         self._heartbeats.planner.record_contact()
 
-    async def wait_for_timely_bytes(self, request: web.Request) -> None:
-        """If `request` is late, wait for all timely bytes; their request may have no handler."""
-        context, arrival_ms = self._context, self.get_arrival_ms(request)
-        while self._heartbeats.read_until_ms <= context.status.reveal_deadline_ms < arrival_ms:
+    async def wait_for_timely_bytes(self, arrival_ms: int) -> None:
+        """If `arrival_ms` is late, wait for all timely bytes; their request may have no handler."""
+        while (
+            self._heartbeats.read_until_ms <= self._context.status.reveal_deadline_ms < arrival_ms
+        ):
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def wait_for_earlier_bytes(self, request: web.Request, key: Hashable) -> None:
@@ -155,8 +168,8 @@ class Ingress:
             self._bodies.remove(waiting_body)
 
     async def read_reveal(
-        self, request: web.Request, key: Hashable, size: int
-    ) -> AsyncGenerator[bytes, None]:
+        self, request: web.Request, key: tuple[int, PublicKey], size: int
+    ) -> AsyncGenerator[Chunk, None]:
         """Yield the `size` bytes of a body of the upload `key`."""
         self._bodies.add(body := _Body(request, size))
         self._latest_bodies[key] = body
@@ -165,8 +178,10 @@ class Ingress:
                 self.record_bytes(len(chunk))
                 self.reveal_size += len(chunk)
                 body.remaining_size -= len(chunk)
+                self._heartbeats.record_worker_contact(key[1])
+                await self.wait_for_timely_bytes(arrival_ms := self.get_arrival_ms(request))
                 body.is_awaiting_bytes = False
-                yield chunk
+                yield Chunk(chunk, arrival_ms)
                 body.is_awaiting_bytes, body.progress_s = True, time.monotonic()
         finally:
             self._bodies.remove(body)

@@ -10,6 +10,7 @@ from typing import TypeVar
 
 import msgspec
 from aiohttp import web
+from aiohttp.http import RawRequestMessage
 from prometheus_client import Gauge
 
 from hearthline import service
@@ -201,6 +202,7 @@ class StorageServer:
                 self._ingress.advance_read_time,
                 reachability.probe_own_url,
                 reachability.probe_network,
+                reachability.collect_worker_contacts,
                 self._reveals.drop_sealed_uploads,
                 self._relay.cache_round_blobs,
                 self._warmer.warm_peers,
@@ -218,7 +220,15 @@ class StorageServer:
             if self._archiver is not None:
                 tasks.create_task(self._archiver.archive_blobs())
 
-    def _is_peer(self, request: web.Request) -> bool:
+    def is_signed(self, head: RawRequestMessage) -> bool:
+        """Return whether `head` has the peer token, or the signed message of an upload."""
+        message_type = Signed[SumClaim] if head.url.path == "/v1/sums" else Signed[Reveal]
+        with contextlib.suppress(RefusedError):
+            self._context.check_signature(_read_header_message(head, message_type))
+            return True
+        return self._is_peer(head)
+
+    def _is_peer(self, request: web.Request | RawRequestMessage) -> bool:
         token = self._context.peers.peer_token
         return token is not None and service.is_operator(request, token)
 
@@ -409,13 +419,19 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         server = StorageServer(context, bucket)
         application = server.create_application()
         async with service.serve_application(
-            application, addresses.listen, config.tls, read_buffer_size=CHUNK_SIZE // 2
+            application,
+            addresses.listen,
+            config.tls,
+            read_buffer_size=CHUNK_SIZE // 2,
+            is_signed=server.is_signed,
         ):
             _logger.info("%s serves %d blobs on %s", name, store.blob_count, addresses.listen)
             await server.run_loops()
 
 
-def _read_header_message(request: web.Request, message_type: type[MessageT]) -> MessageT:
+def _read_header_message(
+    request: web.Request | RawRequestMessage, message_type: type[MessageT]
+) -> MessageT:
     if MESSAGE_HEADER not in request.headers:
         message = f"the request is unsigned: it lacks the {MESSAGE_HEADER} header"
         raise RefusedError(ErrorCode.MALFORMED, message)

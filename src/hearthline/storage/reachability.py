@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import random
 from collections.abc import Collection
 from pathlib import Path
 
@@ -119,6 +120,21 @@ class ReachabilityMonitor:
                 with contextlib.suppress(RefusedError, TimeoutError):
                     await asyncio.wait_for(probe_remote_peer(self._context), RESEND_TIMEOUT_S)
                     planner.record_contact()
+
+    async def collect_worker_contacts(self) -> None:
+        """While the log and the workers are silent, ask peers about theirs, until cancelled."""
+        context, planner = self._context, self._heartbeats.planner
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            if planner.needs_worker_contact and (
+                names := context.peers.urls.keys() - {context.name}
+            ):
+                with contextlib.suppress(*REQUEST_ERRORS):
+                    async with asyncio.timeout(STALL_TIMEOUT_S):
+                        state = await context.peers.send_request(
+                            random.choice(list(names)), "GET", _PROBE_PATH, UploadState
+                        )
+                    planner.record_worker_contact(state.worker_contact_ms)
 
     async def _is_reachable(self, timeout_ms: int) -> bool:
         with contextlib.suppress(TimeoutError):

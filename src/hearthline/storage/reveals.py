@@ -76,7 +76,7 @@ class RevealReceiver:
         """Return how far the reveal of `worker` has come on this node."""
         key = (round_number, worker)
         if round_number:  # not the node's probe of its own URL
-            self._heartbeats.planner.record_contact()
+            self._heartbeats.record_worker_contact(worker)
         upload = self._complete[key][0] if key in self._complete else self._incomplete.get(key)
         has_request = self._request_limit.get_count(key) > 0
         offset = upload.file.size if upload else 0
@@ -84,7 +84,8 @@ class RevealReceiver:
         if remaining_ms and self._context.status.round_number != round_number:
             remaining_ms = 0
         is_connected = self._heartbeats.is_connected and not self._context.is_slow
-        return UploadState(offset, has_request, is_connected, remaining_ms)
+        contact_ms = self._heartbeats.planner.worker_contact_ms
+        return UploadState(offset, has_request, is_connected, remaining_ms, contact_ms)
 
     async def receive_reveal(
         self,
@@ -101,7 +102,7 @@ class RevealReceiver:
         context, key = self._context, (message.body.round_number, message.key)
         context.check_signature(message)
         check_body_size(request, max(0, message.body.size - offset))
-        await self._ingress.wait_for_timely_bytes(request)
+        await self._ingress.wait_for_timely_bytes(self._ingress.get_arrival_ms(request))
         with self._request_limit.acquire_slot(key):
             await self._ingress.wait_for_earlier_bytes(request, key)
             if key not in self._complete:
@@ -173,13 +174,10 @@ class RevealReceiver:
         precheck.add_done_callback(drop_if_decided)
         self._unchecked_limit.record_bytes(precheck, upload.file.size)
         reserve_bytes = partial(self._unchecked_limit.reserve_bytes, precheck)
-        get_arrival_ms = partial(self._ingress.get_arrival_ms, request)
         try:
             body = self._ingress.read_reveal(request, upload.key, message.body.size - offset)
             async with contextlib.aclosing(body) as chunks:
-                prefix_arrival_ms = await upload.receive_body(
-                    chunks, offset, reserve_bytes, get_arrival_ms
-                )
+                await upload.receive_body(chunks, offset, reserve_bytes)
         except RefusedError as error:
             if error.code is ErrorCode.OVERLOADED:  # too many uploads wait for their check
                 self._heartbeats.planner.record_need_for_log()
@@ -187,9 +185,7 @@ class RevealReceiver:
                 self._drop_upload(upload, error.refusal.message)
             self._keep_for_resumption(upload, precheck)
             raise
-        # A pipelined request can resume the upload with bytes that arrived before earlier ones.
-        arrival_ms = max(prefix_arrival_ms, get_arrival_ms())
-        self._arrivals_ms[upload.key] = arrival_ms
+        self._arrivals_ms[upload.key] = upload.arrival_ms
         upload.finish_stage("body")
         task = self._context.start_task(self._finish_upload(upload, precheck))
         self._complete[upload.key] = (self._incomplete.pop(upload.key), task)

@@ -19,6 +19,7 @@ from hearthline.protocol.messages import Reveal
 from hearthline.storage.bodies import check_header
 from hearthline.storage.context import NodeContext, RoundSeeds
 from hearthline.storage.disk import PartialFile
+from hearthline.storage.ingress import Chunk
 
 _ByteReserver = Callable[[int], Awaitable[None]]
 
@@ -32,14 +33,6 @@ class UpdateDescription(NamedTuple):
     sketch: bytes
 
 
-class _LatePart(NamedTuple):
-    """The end of a prefix, from the first chunk that may have arrived after the deadline."""
-
-    offset: int
-    earlier_arrival_ms: int  # of the bytes before `offset`
-    hasher: blake3
-
-
 class Upload:
     """The received prefix of one update."""
 
@@ -51,9 +44,7 @@ class Upload:
         self.key = (message.body.round_number, message.key)
         self.file = context.store.disk.create_partial_file(size)
         self.stages_ms: dict[str, int] = {}  # the duration of each finished stage
-        self._arrival_ms = 0  # an upper bound of the pool time at which the prefix had arrived
-        self._late_part: _LatePart | None = None
-        self._context = context
+        self.arrival_ms = 0  # an upper bound of the pool time at which the prefix had arrived
         self.next_copy_error: asyncio.Future[RefusedError] = asyncio.Future()
         self._stage_start_s = time.monotonic()
         self._disk = context.store.disk
@@ -85,26 +76,18 @@ class Upload:
             self._request_scope, self._interruption_reason = None, reason
 
     async def receive_body(
-        self,
-        chunks: AsyncIterator[bytes],
-        offset: int,
-        reserve_bytes: _ByteReserver,
-        get_arrival_ms: Callable[[], int],
-    ) -> int:
+        self, chunks: AsyncIterator[Chunk], offset: int, reserve_bytes: _ByteReserver
+    ) -> None:
         """Append `chunks`, which start at `offset`, and return as soon as the last one is read.
 
         `reserve_bytes` gets the size of each chunk before it is stored, and may refuse it.
-        `get_arrival_ms` bounds the time at which the chunks so far have arrived.
-        Returns that bound for the bytes that only earlier requests have delivered.
         """
         self.interrupt_request("a newer request resumed this upload")
         self._request_scope = scope = asyncio.timeout(None)
         try:
             with contextlib.suppress(TimeoutError):
                 async with scope:
-                    prefix_arrival_ms = await self._append_chunks(
-                        chunks, offset, reserve_bytes, get_arrival_ms
-                    )
+                    await self._append_chunks(chunks, offset, reserve_bytes)
             if self._request_scope is not scope:
                 raise RefusedError(ErrorCode.UNAVAILABLE, self._interruption_reason)
         finally:
@@ -116,7 +99,6 @@ class Upload:
             raise RefusedError(ErrorCode.REVEAL_MISMATCH, text)
         if self._row_gains_hasher.hexdigest() != self.message.body.declarations_digest:
             raise RefusedError(ErrorCode.REVEAL_MISMATCH, "row_gains are not the committed ones")
-        return prefix_arrival_ms
 
     async def describe_file(
         self, seeds: RoundSeeds, preview_file: PartialFile | None
@@ -154,39 +136,19 @@ class Upload:
         return UpdateDescription(*builder.compute_results())
 
     async def _append_chunks(
-        self,
-        chunks: AsyncIterator[bytes],
-        offset: int,
-        reserve_bytes: _ByteReserver,
-        get_arrival_ms: Callable[[], int],
-    ) -> int:
-        scope, file, prefix_arrival_ms = self._request_scope, self.file, self._arrival_ms
-        late_part, repeated_hasher = self._late_part, blake3()
-        late_digest = late_part.hasher.digest() if late_part else b""
-        async for chunk in chunks:
-            await reserve_bytes(len(chunk))
+        self, chunks: AsyncIterator[Chunk], offset: int, reserve_bytes: _ByteReserver
+    ) -> None:
+        scope, file = self._request_scope, self.file
+        async for data, arrival_ms in chunks:
+            await reserve_bytes(len(data))
             if self._request_scope is not scope:  # interrupted, and not cancelled yet
                 break
-            if late_part:
-                repeated_hasher.update(
-                    chunk[max(0, late_part.offset - offset) : file.size - offset]
-                )
-            new_bytes = chunk[file.size - offset :]
-            offset += len(chunk)
+            new_bytes = data[file.size - offset :]
+            offset += len(data)
             check_header(self._header[file.size :], new_bytes)
-            self._record_arrival(new_bytes, get_arrival_ms())
+            self.arrival_ms = max(self.arrival_ms, arrival_ms if new_bytes else 0)
             gains_offset = max(0, len(self._header) + 2 * self._value_count - file.size)
             self._row_gains_hasher.update(new_bytes[gains_offset:])
             file.append(new_bytes)
             if file.size < self.message.body.size:
                 await file.drain()
-        if late_part and repeated_hasher.digest() == late_digest:  # this request has them too
-            return late_part.earlier_arrival_ms
-        return prefix_arrival_ms
-
-    def _record_arrival(self, new_bytes: bytes, arrival_ms: int) -> None:
-        if self._late_part is None and arrival_ms > self._context.status.reveal_deadline_ms:
-            self._late_part = _LatePart(self.file.size, self._arrival_ms, blake3())
-        if self._late_part:
-            self._late_part.hasher.update(new_bytes)
-        self._arrival_ms = max(self._arrival_ms, arrival_ms)

@@ -57,6 +57,7 @@ class Windows:
         self._minority_ms = 0  # for which only a write quorum has been up
         self._drain_idle_ms = 0  # since the deadline or the last logged reveal
         self._is_in_outage = False
+        self._are_stops_credible = True  # not if the log itself may have been cut off
         opened_ms = self.deadlines.commit_deadline_ms - self._parameters.commit_window_ms
         self._start_phase(Phase.COMMIT, opened_ms)
 
@@ -81,6 +82,10 @@ class Windows:
         has_write_quorum = up_count >= self._write_quorum
         is_minority = has_write_quorum and up_count < self._compute_quorum()
         self._minority_ms = self._minority_ms + uptime_ms if is_minority else 0
+        reachable_names = [
+            name for name, node in self._storage.nodes.items() if not node.is_stopped
+        ]
+        self._are_stops_credible &= self._is_quorum(reachable_names)
         overtime_ms = max(0, min(uptime_ms, end_ms - self._deadline_ms))
         self._drain_idle_ms = self._drain_idle_ms + overtime_ms if has_write_quorum else 0
         # Reveals need no log, once the workers have learned that the commits are closed.
@@ -155,7 +160,9 @@ class Windows:
             for name, node in self._storage.nodes.items()
             if self._unrevealed_keys
             and not (name in self._absent_nodes or self._is_drained(name))
-            and not (node.is_stopped and node.heartbeat_age_ms > timeout_ms)
+            and not (
+                self._are_stops_credible and node.is_stopped and node.heartbeat_age_ms > timeout_ms
+            )
         ]
 
     def is_seal_due(self) -> bool:
@@ -299,4 +306,4 @@ class Windows:
         changes = {name: getattr(deadlines, name) + duration_ms for name in names}
         self.deadlines = replace(deadlines, **changes)
         self._durations_ms[self._phase, cause] += duration_ms
-        self._pending_keys, self._drain_idle_ms = {}, 0
+        self._pending_keys, self._drain_idle_ms, self._are_stops_credible = {}, 0, True
