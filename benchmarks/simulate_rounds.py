@@ -45,7 +45,9 @@ def run_rounds(options, strategy, seed):
         seats_per_validator=options.seats,
         reference_workers=tuple(world.build_keys("worker", options.workers)[2:5]),
     )
-    training = replace(parameters.training, shard_sequence_count=options.shard_sequences)
+    training = replace(
+        parameters.training, mode=options.mode, shard_sequence_count=options.shard_sequences
+    )
     parameters = replace(parameters, training=training)
     spec = replace(
         world.SPEC, layout=(TensorSpec("adapter", (round(options.update_mb * 500_000),)),)
@@ -137,6 +139,7 @@ def build_parser():
         "election-ms": 1100,  # after the crash of the leader and a storage node; 0 for no crash
         "storage-nodes": 201,
         "shard-sequences": 16,
+        "mode": "replayed",  # of the training
         "rounds": 2,  # the first leaves updates to audit
         "processes": 4,
     }

@@ -16,6 +16,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Fitting shards to the validators' replays](replay-defaults.md)
 - [Deferring pay instead of taking it](deferred-pay.md)
 - [Floating-point reports that cannot delay a round](row-repeats.md)
+- [Contested screening under open training](open-screening.md)
 
 ## Protocol version 4
 

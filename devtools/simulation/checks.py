@@ -36,6 +36,11 @@ def count_colluding_scorers(
     return sum(record.body.opening.validators[index] in colluders for index in update.scorers)
 
 
+def list_excused_keys(record: RoundRecord, colluders: frozenset[PublicKey]) -> frozenset[PublicKey]:
+    """Return the validators that may decide a screening test: none where that takes pay."""
+    return frozenset() if record.body.opening.procedure.mode == "open" else colluders
+
+
 def count_wrong_scores(record: RoundRecord, colluders: frozenset[PublicKey] = frozenset()) -> int:
     """Return how many recorded measurements are outside the tolerance of an honest report.
 
@@ -111,9 +116,10 @@ def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> lis
     parameters = body.opening.parameters
     quorum = parameters.quorum_size
     total_reward = header.worker_reward + header.validator_reward
+    excused = list_excused_keys(record, colluders)
     model, velocity = _compute_expected_outputs(record)
     checks = {
-        "a score is outside the tolerance": count_wrong_scores(record, colluders) > 0,
+        "a score is outside the tolerance": count_wrong_scores(record, excused) > 0,
         "an update of an unvetted or reference key is not screened": any(
             update.measurement and not update.is_screened
             for update in body.updates
@@ -133,7 +139,7 @@ def find_violations(record: RoundRecord, colluders: frozenset[PublicKey]) -> lis
         "a true row was found false without two colluding scorers": any(
             update.reveal
             and update.has_false_row > world.has_false_rows(update.reveal.digest)
-            and count_colluding_scorers(record, update, colluders) < MIN_ACCUSER_COUNT
+            and count_colluding_scorers(record, update, excused) < MIN_ACCUSER_COUNT
             for update in body.updates
         ),
         "an honest update failed its audit": any(

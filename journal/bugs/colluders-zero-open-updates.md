@@ -7,5 +7,6 @@
   a divergence of 0, and nobody was suspended. `accuse_workers` had all colluders suspended, but still gave 1 or 2 honest updates a false row in 3 of 7 rounds.
 - **Cause:** A divergence is now the lower median of its scorers, which four of seven set, and two accusers can make a row false. Before, honest dissent forced a dispute or a review.
   Under replayed training that only defers pay until an audit. Open training has no audit, so a failed test takes pay and weight for good.
-- **Status:** Open. Disputing divergences again needs the reviews that protected honest validators from updates with unstable values, and brings back the delay that colluders caused with them.
-- **Tests:** `test_colluders_zero_no_honest_update_under_open_training` in `tests/protocol/test_open_pay_bugs.py`, an expected failure.
+- **Fix:** [Contested values go to wider votes](../open-screening.md), and the checker excuses nothing under open training. The fix also showed that vetted keys beyond
+  their quota were not screened at all there. Now every update is, and the screening budget limits all slots.
+- **Tests:** `tests/protocol/test_open_screening.py`.

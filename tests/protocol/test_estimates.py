@@ -3,7 +3,6 @@
 from msgspec.structs import replace
 
 from devtools.simulation import world
-from devtools.simulation.pool import SimulatedPool
 from hearthline.protocol.committees.entries import EstimateWeights, SumEntry
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import finish_round, list_entries, run_until
@@ -18,8 +17,7 @@ def start_round(late_count, contents=None, **overrides):
         min_preview_update_size=1, reveal_window_ms=30_000, grace_ms=5000, **overrides
     )
     training = replace(parameters.training, shard_sequence_count=16)
-    pool_type = SimulatedPool if training.mode == "open" else VettedPool  # to screen all updates
-    pool = pool_type(20, replace(parameters, training=training))
+    pool = VettedPool(20, replace(parameters, training=training))
     pool.start_round(WORKERS, contents)
     stop_ms = pool.machine.get_status().reveal_deadline_ms - 2000
     run_until(pool, lambda: pool.machine.time_ms >= stop_ms)

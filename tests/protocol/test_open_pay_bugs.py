@@ -4,11 +4,8 @@ import pytest
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
 from devtools.simulation import world
-from devtools.simulation.checks import is_false_update
-from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.protocol.test_deferred_pay import release_pay_beside_untested_copies
-from tests.support.committees import run_hostile_round
 from tests.support.simulation import create_pool
 
 
@@ -33,15 +30,6 @@ def test_total_budget_covers_the_claims_of_a_last_round_with_more_work_than_rewa
     updates = study.run_round(works).body.updates
     study.run_remaining_audits()
     assert study.sum_vested(keys) == sum(item.reward + item.deferred_reward for item in updates)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="colluders-zero-open-updates")
-@pytest.mark.parametrize("strategy", ["falsify_divergences", "accuse_workers"])
-def test_colluders_zero_no_honest_update_under_open_training(strategy):
-    pool = create_pool(40, seed=1, training=TrainingConfig(mode="open"))
-    record = run_hostile_round(pool, strategy, 300)
-    reasons = {u.zero_reason for u in record.body.updates if not is_false_update(record, u)}
-    assert reasons <= {None, ZeroReason.NO_GAIN}
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="untested-copies-dilute-claims")

@@ -39,6 +39,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
 from hearthline.protocol.scoring.rewards import compute_reward_pools
 from hearthline.protocol.scoring.rules import (
+    compute_capacity,
     compute_newcomer_capacity,
     compute_screening_capacity,
     plan_evidence,
@@ -190,7 +191,7 @@ def compute_plan(deployment: Deployment) -> Plan:
     worker_reward, validator_reward = compute_reward_pools(parameters, parameters.round_reward)
     paid_count = max(worker_count, parameters.full_reward_worker_count or screening_capacity)
     return Plan(
-        capacity=parameters.max_workers,
+        capacity=compute_capacity(spec, parameters, count),
         newcomer_capacity=compute_newcomer_capacity(spec, parameters, count),
         certification=certification,
         leaf_count=leaf_count,

@@ -42,6 +42,7 @@ from hearthline.protocol.scoring.measurements import Reference, ZeroReason
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rewards import compute_validator_rewards
 from hearthline.protocol.scoring.rules import (
+    compute_capacity,
     compute_newcomer_capacity,
     compute_rules,
     compute_vetted_quota,
@@ -208,7 +209,7 @@ def _check_slots(spec: ModelSpec, body: RoundBody) -> Iterator[str]:
     """Check the capacities, the standings and the screening, as far as one round shows them."""
     opening, standings = body.opening, body.list_standings()
     parameters, validator_count = opening.parameters, len(opening.validators)
-    capacity = opening.capacity and parameters.max_workers
+    capacity = opening.capacity and compute_capacity(spec, parameters, validator_count)
     newcomer_capacity = min(capacity, compute_newcomer_capacity(spec, parameters, validator_count))
     yield from compare_values("capacity", opening.capacity, capacity)
     yield from compare_values("newcomer_capacity", opening.newcomer_capacity, newcomer_capacity)

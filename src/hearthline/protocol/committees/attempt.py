@@ -162,6 +162,9 @@ class Attempt:
         if self.context.gradient is None:
             return self.gradients.describe_progress()
         if self.is_awaiting_audits:
+            description = self.scores.divergence_votes.describe_progress()
+            if self.context.rules.is_training_open:
+                return description or "validators to repeat failed row checks"
             return "validators to replay the round's updates"
         if not self.is_scored:
             return self.waves.describe_progress()
@@ -182,6 +185,7 @@ class Attempt:
             leaves=self.waves.build_leaf_evidence(),
             confirmations=self.waves.build_confirmation_evidence(),
             disputes=self.waves.disputes.build_evidence(),
+            divergence_votes=self.scores.divergence_votes.build_evidence(),
             sums=tuple(item.entry.message for item in self.list_sums() if item.entry),
             steps=tuple(vote.build_answers() for vote in votes),
             evaluation=self.evaluation.build_answers() if self.evaluation.result else None,

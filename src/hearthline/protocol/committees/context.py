@@ -1,5 +1,6 @@
 """What all tasks of a round share from the commit deadline on."""
 
+from collections import Counter
 from collections.abc import Collection, Sequence
 
 import msgspec
@@ -63,6 +64,7 @@ class AttemptContext:
         self.backlog = Backlog(len(registry.keys))
         self.gradient: BlobRef | None = None
         self.repeated_leaf_indexes: set[int] = set()  # whose row repeats have new answers
+        self.repeated_row_counts: Counter[int] = Counter()  # that each validator has yet to check
         self.changed_leaf_indexes: set[int] = set()  # since the leaves were last advanced
         self.download_ms = registry.costs.estimate_transfer_ms(registry.costs.update_size)
         self.read_ms = registry.costs.estimate_transfer_ms(registry.costs.read_size)

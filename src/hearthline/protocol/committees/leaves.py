@@ -15,6 +15,7 @@ from hearthline.protocol.committees.disputes import Conflict, Disputes
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.committees.input_digests import compute_updates_digest
 from hearthline.protocol.committees.records import LeafEvidence
+from hearthline.protocol.committees.row_confirmations import RowConfirmations
 from hearthline.protocol.committees.row_repeats import ROW_CHECK_WIDTH, FailedRowChecks
 from hearthline.protocol.committees.tasks import ScoreTask, UpdateRevealed
 from hearthline.protocol.committees.votes import build_comparator
@@ -45,7 +46,8 @@ class Leaf(Agreement):
         committee_index: int,
     ) -> None:
         super().__init__(context, disputes, progress, leaf_index, committee_index)
-        self.failed_checks: FailedRowChecks | None = None  # set with `results`, if there are any
+        # Set with `results`, if there are any.
+        self.failed_checks: FailedRowChecks | RowConfirmations | None = None
         self.results: list[MeasuredUpdate] = []
         self.evidence: LeafEvidence | None = None  # set with `results`
         self._events: dict[int, list[UpdateRevealed]] = {}  # by assignee
@@ -101,9 +103,8 @@ class Leaf(Agreement):
         )
         scorers = (item for item in self.assigned_ms if item in self.counted)
         checks = {item: self.reports[item][:, MEASUREMENT_WIDTH:] for item in scorers}
-        failed = FailedRowChecks(
-            self._context, self._disputes, self.leaf_index, self.updates, checks
-        )
+        checks_type = RowConfirmations if self._context.rules.is_training_open else FailedRowChecks
+        failed = checks_type(self._context, self._disputes, self.leaf_index, self.updates, checks)
         self.failed_checks = failed if failed.has_failures else None
         return True
 

@@ -45,7 +45,7 @@ def iterate_paid_answers(
         token_count = leaf.screened_count * (measure_tokens + row_tokens)
         token_count += (len(leaf.update_indexes) - leaf.screened_count) * PRODUCT_TOKEN_COUNT
         groups.append((leaf.answers.reports, token_count))
-    for task in evidence.confirmations + evidence.disputes:
+    for task in evidence.confirmations + evidence.disputes + evidence.divergence_votes:
         token_count = measure_tokens if task.checker is None else row_tokens
         groups.append((task.answers.reports, token_count * len(task.update_indexes)))
     for sample in evidence.samples:  # the whole shard is trained before its commitment is known

@@ -75,6 +75,7 @@ class _AnswerIndex:
         votes: list[tuple[SignedAnswer, ...]] = [
             *evidence.gradients,
             *(item.reports for item in losses),
+            *(item.answers.reports for item in evidence.divergence_votes),
         ]
         self._votes = {vote[0].body.task_id: vote for vote in votes if vote}
         replays = (audit.reports for audit in evidence.audits if audit.reports)

@@ -151,6 +151,7 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     leaves: tuple[LeafEvidence, ...] = ()
     confirmations: tuple[RepeatEvidence, ...] = ()  # repeated row checks, also undecided ones
     disputes: tuple[RepeatEvidence, ...] = ()  # in the order of `RoundBody.juries`
+    divergence_votes: tuple[RepeatEvidence, ...] = ()  # under open training
     sums: tuple[Signed[SumClaim], ...] = ()
     steps: tuple[Answers, ...] = ()  # by step, then by part of the batch
     evaluation: Answers | None = None

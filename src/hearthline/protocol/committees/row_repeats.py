@@ -1,7 +1,8 @@
 """What a locked leaf's failed row checks show.
 
-A false row only defers pay, so nothing waits long for a repetition. Each member checks other rows,
-and a worker decides how many of the checks fail. Colluders can report any check as failed.
+Under replayed training, a false row only defers pay, so nothing waits long for a repetition.
+Each member checks other rows, and a worker decides how many of the checks fail. Colluders can
+report any check as failed.
 """
 
 from collections.abc import Mapping, Sequence, Set
@@ -56,13 +57,15 @@ class RowRepeat(OpenTask):
         self.checker = checker
         self.updates = updates
         self.verdicts: list[bool | None] = [None] * len(updates)
+        self.failures: list[dict[int, bool]] = [{} for _ in updates]  # by scorer
+        self.conflicts: list[Conflict] = []
+        self.grace_end_ms: dict[int, int] = {}  # by scorer
         events = tuple(build_update_event(context.draws, item, checker) for item in updates)
         self._context = context
         self._disputes = disputes
         self._leaf_index = leaf_index
         self._checker_rows = checker_rows
         self._scorer_count = len(scorers)
-        self._failure_counts = [0] * len(updates)
         self._reports: list[Signed[Report]] = []
         self._task = RowTask(self.task_id, events)
         self._input_digest = context.compute_input_digest(RowTask, events)
@@ -78,8 +81,18 @@ class RowRepeat(OpenTask):
         return 0
 
     def publish_assignment(self, validator: int) -> None:
-        """Publish the task."""
-        self.registry.publish_event((validator,), self._task)
+        """Publish the task, which follows the open repetitions of `validator`."""
+        context, registry = self._context, self.registry
+        context.repeated_row_counts[validator] += len(self.updates)
+        work_ms = context.repeated_row_counts[validator] * context.measure_ms
+        self.grace_end_ms[validator] = registry.clock_ms + work_ms + registry.parameters.grace_ms
+        registry.publish_event((validator,), self._task)
+
+    def close_task(self) -> None:
+        """Also remove the unanswered rows from the scorers' work."""
+        for validator in self.assigned_ms.keys() - self.answered_ms.keys():
+            self._context.repeated_row_counts[validator] -= len(self.updates) * self.is_open
+        super().close_task()
 
     def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:
         """Accept a report of one row check per update."""
@@ -96,14 +109,15 @@ class RowRepeat(OpenTask):
         assert rows is not None
         self._reports.append(entry.message)
         rules = self._context.rules
-        for index, error in enumerate(rows[:, ERROR_COLUMN].tolist()):
-            self._failure_counts[index] += error > rules.max_row_error
+        self._context.repeated_row_counts[validator] -= len(self.updates)
+        for failures, error in zip(self.failures, rows[:, ERROR_COLUMN].tolist(), strict=True):
+            failures[validator] = error > rules.max_row_error
         self.verdicts = [
             decide_repeat(count, len(self._reports) - count, self._scorer_count)
-            for count in self._failure_counts
+            for count in (sum(failures.values()) for failures in self.failures)
         ]
         self._context.repeated_leaf_indexes.add(self._leaf_index)
-        if None not in self.verdicts:
+        if None not in self.verdicts and not rules.is_training_open:
             self.close_task()
         is_close = build_comparator(rules.row_tolerance)
         pairs = zip(map(tuple, self._checker_rows.tolist()), map(tuple, rows.tolist()), strict=True)
@@ -111,6 +125,7 @@ class RowRepeat(OpenTask):
             if not is_close(row, claimed, 1):
                 parties = {self.checker: claimed, validator: row}
                 conflict = Conflict(self._leaf_index, update, self.checker, parties, is_close)
+                self.conflicts.append(conflict)
                 self._disputes.add_conflict(conflict)
                 break
 

@@ -14,6 +14,11 @@ from hearthline.protocol.committees.answer_checks import (
     run_task_checks,
 )
 from hearthline.protocol.committees.context import RevealedUpdate, build_update_event
+from hearthline.protocol.committees.divergence_votes import (
+    DIVERGENCE_COLUMN,
+    list_dissenters,
+    list_outvoted,
+)
 from hearthline.protocol.committees.leaves import MEASUREMENT_WIDTH
 from hearthline.protocol.committees.lock import compute_quorum, decide_lock
 from hearthline.protocol.committees.pay import SignedAnswer
@@ -21,6 +26,7 @@ from hearthline.protocol.committees.records import (
     LeafEvidence,
     RepeatEvidence,
 )
+from hearthline.protocol.committees.row_confirmations import is_check_confirmed
 from hearthline.protocol.committees.row_repeats import (
     ERROR_COLUMN,
     ROW_CHECK_WIDTH,
@@ -44,7 +50,11 @@ class ScoreChecker(AnswerChecker):
             index for index, item in enumerate(self._body.validators) if item.suspension_reason
         }
         self._dispute_rows: dict[int, tuple[RepeatEvidence, list[int]]] = {}
-        self._repeats: dict[int, tuple[int, bool | None]] = {}  # (checker, verdict) by update index
+        # By update index and checker: whether each scorer that repeated the check failed it.
+        self._repeats: dict[int, dict[int, dict[int, bool]]] = {}
+        self._voted_divergences: dict[int, int] = {}  # by update index
+        self._dissenters: dict[int, set[int]] = {}  # by the index of an update without a vote
+        self._outvoted: set[int] = set()
         self._scored_indexes: set[int] = set()
 
     def iterate_problems(self) -> Iterator[str]:
@@ -52,9 +62,11 @@ class ScoreChecker(AnswerChecker):
         evidence = self._evidence
         yield from run_task_checks("dispute", self._check_dispute, enumerate(evidence.disputes))
         yield from run_task_checks("confirmation", self._check_repeat, zip(evidence.confirmations))
+        votes = zip(evidence.divergence_votes)
+        yield from run_task_checks("divergence vote", self._check_divergence_vote, votes)
         yield from run_task_checks("leaf", self._check_leaf, zip(evidence.leaves))
         yield from run_task_checks("gradient", self._check_gradient, enumerate(evidence.gradients))
-        yield from run_checks(self._check_coverage)
+        yield from run_checks(self._check_coverage, self._check_dissent)
 
     def _check_lock(
         self, drawn: list[int], reporters: Collection[int], conflict: str | None
@@ -102,8 +114,18 @@ class ScoreChecker(AnswerChecker):
         return self._list_draws(task.answers, order, self._draws.committee_size)
 
     def _check_dispute(self, index: int, dispute: RepeatEvidence) -> None:
-        if not dispute.answers.reports:
-            return
+        if dispute.answers.reports:
+            self._dispute_rows[index] = (dispute, self._decode_dispute(index, dispute))
+
+    def _check_divergence_vote(self, vote: RepeatEvidence) -> None:
+        is_valid = self._rules.is_training_open and vote.checker is None and vote.update_indexes
+        require_evidence(is_valid, "it is not about a divergence under open training")
+        row = self._decode_dispute(index := vote.update_indexes[0], vote)
+        require_evidence(index not in self._voted_divergences, f"update {index} has two votes")
+        self._voted_divergences[index] = row[DIVERGENCE_COLUMN]
+
+    def _decode_dispute(self, index: int, dispute: RepeatEvidence) -> list[int]:
+        """Return the result of a vote among the dispute voters of `index`."""
         is_row = dispute.checker is not None
         updates = self._list_updates(dispute.update_indexes)
         require_evidence(len(updates) == 1, "it has several updates")
@@ -112,8 +134,8 @@ class ScoreChecker(AnswerChecker):
         )
         shape = (1, ROW_CHECK_WIDTH if is_row else MEASUREMENT_WIDTH)
         order = self._draws.iterate_dispute_voters(index)
-        medians = self._decode_vote(dispute.answers, order, input_digest, shape)
-        self._dispute_rows[index] = (dispute, medians[0].tolist())
+        row: list[int] = self._decode_vote(dispute.answers, order, input_digest, shape)[0].tolist()
+        return row
 
     def _list_overrides(self, leaf: LeafEvidence) -> dict[int, list[int]]:
         rows = {}
@@ -137,11 +159,12 @@ class ScoreChecker(AnswerChecker):
         drawn, shape = set(scorers) - {checker}, (len(indexes), ROW_CHECK_WIDTH)
         reports = self._decode_reports(repeat.answers, drawn, lambda _: input_digest, shape)
         for row_index, index in enumerate(indexes):
-            is_own = index not in self._repeats and self._body.updates[index].scorers == scorers
+            repeats = self._repeats.setdefault(index, {})
+            is_first = checker not in repeats if self._rules.is_training_open else not repeats
+            is_own = is_first and self._body.updates[index].scorers == scorers
             require_evidence(is_own, f"update {index} has other scorers or a second repetition")
-            count = len(self._list_failed_checkers(reports, row_index))
-            verdict = decide_repeat(count, len(reports) - count, len(scorers))
-            self._repeats[index] = (checker, verdict)
+            failed = self._list_failed_checkers(reports, row_index)
+            repeats[checker] = {item: item in failed for item in reports}
 
     def _list_failed_checkers(self, checks: Mapping[int, Rows], row_index: int) -> set[int]:
         limit = self._rules.max_row_error
@@ -149,19 +172,54 @@ class ScoreChecker(AnswerChecker):
 
     def _check_false_row(self, index: int, accusers: set[int]) -> None:
         """A penalized scorer's check counted if the penalty came after the update's last score."""
-        result = self._body.updates[index]
-        checker, verdict = self._repeats.get(index, (None, None))
+        result, repeats = self._body.updates[index], self._repeats.get(index, {})
         require_evidence(
-            checker is None or checker in accusers, f"update {index} has no failed check to repeat"
+            accusers.issuperset(repeats), f"update {index} has no failed check to repeat"
         )
-        remaining = accusers - {checker} if verdict is False else accusers
-        outcomes = {
-            is_row_false(bool(verdict), len(counted), len(result.scorers))
-            for counted in (remaining, remaining - self._void_checkers)
-        }
+        if self._rules.is_training_open:
+            outcomes = self._list_open_outcomes(set(result.scorers), accusers, repeats)
+        else:
+            verdict = None
+            for checker, failures in repeats.items():
+                count = sum(failures.values())
+                verdict = decide_repeat(count, len(failures) - count, len(result.scorers))
+                accusers = accusers - {checker} if verdict is False else accusers
+            outcomes = {
+                is_row_false(bool(verdict), len(counted), len(result.scorers))
+                for counted in (accusers, accusers - self._void_checkers)
+            }
         require_evidence(
             result.has_false_row in outcomes, f"has_false_row of update {index} is wrong"
         )
+
+    def _list_open_outcomes(
+        self, scorers: set[int], accusers: set[int], repeats: Mapping[int, Mapping[int, bool]]
+    ) -> set[bool]:
+        """Return `has_false_row` with the earliest penalties for either side of each check."""
+        void = self._void_checkers
+        may_be_false = bool(accusers) and scorers - void <= accusers
+        must_be_false = bool(accusers - void) and scorers == accusers
+        for checker, failures in repeats.items():
+            confirmers = {checker, *(item for item in failures if failures[item])}
+            may_be_false |= is_check_confirmed(checker, failures, scorers, void - confirmers)
+            must_be_false |= is_check_confirmed(checker, failures, scorers, void & confirmers)
+        return {may_be_false, must_be_false}
+
+    def _apply_divergence_vote(
+        self, index: int, median: Measurement, divergences: Mapping[int, int]
+    ) -> Measurement:
+        """Return the measurement of update `index`, and note who has contested or lost a vote."""
+        if (result := self._voted_divergences.get(index)) is not None:
+            self._outvoted |= list_outvoted(self._rules, divergences, result)
+            return median._replace(divergence=result)
+        self._dissenters[index] = list_dissenters(self._rules, divergences, median.divergence)
+        return median
+
+    def _check_dissent(self) -> None:
+        for index, dissenters in self._dissenters.items():
+            require_evidence(
+                dissenters <= self._outvoted, f"the divergence of update {index} lacks a vote"
+            )
 
     def _check_leaf(self, leaf: LeafEvidence) -> None:
         indexes, updates = leaf.update_indexes, self._list_updates(leaf.update_indexes)
@@ -196,6 +254,10 @@ class ScoreChecker(AnswerChecker):
             accusers = self._list_failed_checkers(checks, row_index)
             if not result.is_screened:
                 expected, accusers = expected._replace(divergence=0), set()
+            elif self._rules.is_training_open:
+                column = measurements[:, row_index, DIVERGENCE_COLUMN].tolist()
+                divergences = dict(zip(scorers, column, strict=True))
+                expected = self._apply_divergence_vote(index, expected, divergences)
             require_evidence(
                 result.measurement == expected,
                 f"the signed measurement of {name} is {tuple(expected)}",

@@ -4,9 +4,12 @@ from collections.abc import Container
 from typing import NamedTuple
 
 from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
+from hearthline.protocol.committees.divergence_votes import DivergenceVotes
 from hearthline.protocol.committees.leaves import Leaf, MeasuredUpdate
 from hearthline.protocol.committees.range_merge import RangeMerge
 from hearthline.protocol.committees.replays import RoundReplays
+from hearthline.protocol.committees.row_confirmations import RowConfirmations
+from hearthline.protocol.committees.row_repeats import FailedRowChecks
 from hearthline.protocol.committees.sums import SumAssigner
 from hearthline.protocol.committees.waves import Waves
 from hearthline.protocol.scoring.credit import Credit, compute_credit
@@ -37,6 +40,7 @@ class Scores:
         self.merge = RangeMerge(assigner)
         self.updates: dict[int, ScoredUpdate] = {}
         self.waiting_ms: dict[Leaf, int] = {}  # since when each locked leaf awaits its weights
+        self.divergence_votes = DivergenceVotes(context)
         self._context = context
         self._replays = replays
         self._waves = waves
@@ -44,14 +48,13 @@ class Scores:
         self._is_certified = replays.fallback_reason is None  # as `updates` and `merge` assume
         self._is_after_deadline = False
         self._scored_leaves: list[Leaf] = []
-        self._accused_leaves: dict[int, Leaf] = {}  # scored, and with failed row checks
+        self._accused_leaves: dict[int, tuple[Leaf, FailedRowChecks]] = {}  # that are scored
         self._penalized = frozenset[int]()  # when those were last scored
 
     @property
     def has_open_repeats(self) -> bool:
         """Whether a repeated row check can still change the pay of a scored update."""
-        checks = (leaf.failed_checks for leaf in self._accused_leaves.values())
-        return any(item and item.is_open for item in checks)
+        return any(checks.is_open for _, checks in self._accused_leaves.values())
 
     def add_update(self, update: RevealedUpdate, leaf: Leaf) -> None:
         """Put `update` into the merge, unless it cannot get weight."""
@@ -61,7 +64,12 @@ class Scores:
     def advance_scores(self, advanced_leaves: list[Leaf], *, is_after_deadline: bool) -> None:
         """Score the locked leaves that wait for nothing, and start the sums of the others."""
         clock_ms, self._is_after_deadline = self._context.registry.clock_ms, is_after_deadline
-        for leaf in [*self.waiting_ms, *(leaf for leaf in advanced_leaves if leaf.results)]:
+        locked_leaves = [leaf for leaf in advanced_leaves if leaf.results]
+        if self._context.rules.is_training_open:
+            for leaf in locked_leaves:
+                self.divergence_votes.add_leaf(leaf)
+            self.divergence_votes.advance_votes()
+        for leaf in [*self.waiting_ms, *locked_leaves]:
             if not self._must_wait(leaf, clock_ms - self.waiting_ms.get(leaf, clock_ms)):
                 self.waiting_ms.pop(leaf, None)
                 self._finish_leaf(leaf)
@@ -91,27 +99,28 @@ class Scores:
             self.merge.set_weights(weights, reporters, sorted(leaf.awaited), is_final=False)
 
     def _must_wait(self, leaf: Leaf, wait_ms: int) -> bool:
-        """A leaf waits for the votes of a covered round, or for its repeats under open training."""
+        """A leaf waits for the votes of a covered round, or for contested screening if open."""
         context, parameters = self._context, self._context.registry.parameters
         if self._replays.are_awaited:
             is_pending = any(map(self._replays.is_awaited, leaf.updates))
             is_over = self._replays.is_wait_over
             timeout_ms = 0 if is_over else self._replays.compute_timeout_ms(parameters)
         else:
-            checks = leaf.failed_checks if context.rules.is_training_open else None
-            is_pending = checks is not None and checks.is_open
+            checks = leaf.failed_checks
+            is_pending = isinstance(checks, RowConfirmations) and checks.advance_repeats()
             timeout_ms = parameters.task_timeout_ms + len(leaf.updates) * context.measure_ms
-        return is_pending and (wait_ms < timeout_ms or not self._is_after_deadline)
+        is_pending &= wait_ms < timeout_ms or not self._is_after_deadline
+        return is_pending or leaf in self.divergence_votes.pending_leaves
 
     def _finish_leaf(self, leaf: Leaf) -> None:
         for update in leaf.updates:
             self._replays.finish_replay(update)
         self._apply_fallback()
         self._scored_leaves.append(leaf)
-        if leaf.failed_checks and self._context.rules.is_training_open:
+        if isinstance(leaf.failed_checks, RowConfirmations):
             leaf.failed_checks.close_repeats()
         elif leaf.failed_checks:
-            self._accused_leaves[leaf.leaf_index] = leaf
+            self._accused_leaves[leaf.leaf_index] = (leaf, leaf.failed_checks)
         self._score_leaf(leaf)
         self._fix_weights(leaf)
 
@@ -152,12 +161,11 @@ class Scores:
         if added := penalized - self._penalized:
             self._penalized = penalized
             indexes.update(
-                i for i, leaf in self._accused_leaves.items() if leaf.involves_any(added)
+                i for i, (leaf, _) in self._accused_leaves.items() if leaf.involves_any(added)
             )
         for index in sorted(indexes & self._accused_leaves.keys()):
-            leaf = self._accused_leaves[index]
-            assert leaf.failed_checks is not None
-            leaf.failed_checks.close_repeats(penalized)
+            leaf, checks = self._accused_leaves[index]
+            checks.close_repeats(penalized)
             self._score_leaf(leaf)
 
     def _apply_fallback(self) -> None:

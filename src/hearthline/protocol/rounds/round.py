@@ -36,6 +36,7 @@ from hearthline.protocol.rounds.submissions import Submissions
 from hearthline.protocol.rounds.windows import Windows, compute_deadlines
 from hearthline.protocol.scoring.decisions import FallbackReason
 from hearthline.protocol.scoring.rules import (
+    compute_capacity,
     compute_newcomer_capacity,
     compute_rules,
     compute_vetted_quota,
@@ -61,7 +62,7 @@ def build_opening(spec: ModelSpec, pool: PoolState, round_seed: Seed) -> RoundOp
     """Return the opening of `pool`'s next round."""
     parameters, validators = pool.parameters, pool.get_active_validators()
     procedure = compute_procedure(parameters, pool.schedule)
-    capacity = 0 if pool.get_stop_reason() else parameters.max_workers
+    capacity = 0 if pool.get_stop_reason() else compute_capacity(spec, parameters, len(validators))
     newcomer_capacity = compute_newcomer_capacity(spec, parameters, len(validators))
     fallback_reason = pool.fallback.reason
     if fallback_reason is None and pool.vesting.list_refuted_targets():

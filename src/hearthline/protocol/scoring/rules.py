@@ -100,15 +100,23 @@ def compute_screening_capacity(
 
 
 def compute_vetted_quota(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
-    """Return the most updates of vetted keys that a round screens."""
+    """Return the most updates of vetted keys that a round screens: all if training is open."""
+    if parameters.training.mode == "open":
+        return compute_capacity(spec, parameters, validator_count)
     return _count_affordable_updates(spec, parameters, validator_count) // _VETTED_QUOTA_DIVISOR
 
 
 def compute_newcomer_capacity(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
     """Return the slots for keys that are not vetted, all of whose updates are screened."""
     count = _count_affordable_updates(spec, parameters, validator_count)
-    count -= compute_vetted_quota(spec, parameters, validator_count)
-    return max(1, min(parameters.max_workers, count))
+    return max(1, min(parameters.max_workers, count - count // _VETTED_QUOTA_DIVISOR))
+
+
+def compute_capacity(spec: ModelSpec, parameters: Parameters, validator_count: int) -> int:
+    """Return the slots of a round. Open training has no check but screening, which limits them."""
+    if parameters.training.mode == "open":
+        return compute_newcomer_capacity(spec, parameters, validator_count)
+    return parameters.max_workers
 
 
 def compute_gradient_batch_count(
