@@ -33,6 +33,7 @@ VALIDATOR_NAME = "validator-0"
 
 def create_tls_pool(directory, tls, arguments):
     parameters = Parameters(
+        early_close_ms=0,
         committee_size=1,
         quorum_size=1,
         commit_window_ms=1000 * arguments.commit_window_s,

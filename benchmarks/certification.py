@@ -48,6 +48,7 @@ def create_pool(options, validator_count, seed, **overrides):
     """Return a pool whose windows and evaluations are a tenth as long as the defaults."""
     defaults = {
         "commit_window_ms": 42_000,
+        "early_close_ms": 0,
         "reveal_window_ms": 12_000,
         "evaluation_time_ms": 100,
         "min_ticket_bits": 0,

@@ -47,6 +47,7 @@ def create_pool(directory, options):
     )
     write_credentials(synthetic.SECRET, set(hosts), directory / "tls")
     parameters = Parameters(
+        early_close_ms=0,
         commit_window_ms=1000 * options.commit_window_s,
         reveal_window_ms=1000 * options.reveal_window_s,
         max_workers=options.workers * 5 // 4,

@@ -36,6 +36,7 @@ CRASH_LEAD_MS = 2000
 def run_rounds(options, strategy, seed):
     """Return a pool whose honest workers are vetted, and the record of its last round."""
     parameters = Parameters(
+        early_close_ms=0,
         min_ticket_bits=0,
         commit_window_ms=options.commit_window_s * 1000,
         evaluation_time_ms=options.evaluation_ms,

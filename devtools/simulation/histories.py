@@ -52,6 +52,7 @@ class RandomHistory:
         parameters = Parameters(
             commit_window_ms=2000,
             reveal_window_ms=6000,
+            early_close_ms=seed % 2,
             evaluation_time_ms=100,
             min_ticket_bits=0,
             plateau_rounds=0,

@@ -34,7 +34,8 @@ class _Header(msgspec.Struct):
 async def get_round_overhead_ms(coordinator: Coordinator) -> msgspec.Raw:
     """Get the mean milliseconds by which the latest trained rounds exceeded their two windows.
 
-    Pauses do not count. It is null if none of the last 20 rounds had an update.
+    It is negative if they closed early. Pauses do not count. It is null if none of the last 20
+    rounds had an update.
     """
     await coordinator.reader.wait_for_barrier()
     replica = coordinator.replica

@@ -26,6 +26,7 @@ from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
 from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id, decode_genesis
 from hearthline.protocol.messages import HeaderStatement, compute_commitment
 from hearthline.protocol.records import (
+    ExtensionCause,
     Phase,
     RoundBody,
     RoundRecord,
@@ -35,6 +36,7 @@ from hearthline.protocol.records import (
     derive_challenge_seed,
     is_header_signed,
 )
+from hearthline.protocol.rounds.admission import compute_cutoff_ms
 from hearthline.protocol.rounds.windows import compute_deadlines
 from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.decisions import Standing
@@ -230,7 +232,10 @@ def _check_slots(spec: ModelSpec, body: RoundBody) -> Iterator[str]:
 
 
 def _check_deadlines(record: RoundRecord, previous: RoundRecord | None) -> Iterator[str]:
-    """Check that the windows have their published lengths, plus the recorded extensions."""
+    """Check that the windows have their published lengths, plus the recorded extensions.
+
+    A window may be shorter only if every slot has delivered.
+    """
     header, opening = record.header, record.body.opening
     opened_ms = opening.deadlines.commit_deadline_ms - opening.parameters.commit_window_ms
     commit_ms = sum(item.duration_ms for item in header.extensions if item.phase is Phase.COMMIT)
@@ -239,7 +244,16 @@ def _check_deadlines(record: RoundRecord, previous: RoundRecord | None) -> Itera
         for extension_ms in (0, commit_ms, header.extension_ms)
     )
     yield from compare_values("opening.deadlines", opening.deadlines, published)
-    deadline_ms = header.deadlines.reveal_deadline_ms
+    deadline_ms, updates = header.deadlines.reveal_deadline_ms, record.body.updates
+    parameters, commit_deadline_ms = opening.parameters, header.deadlines.commit_deadline_ms
+    if parameters.early_close_ms and updates:
+        min_ms = opened_ms + max(parameters.early_close_ms, compute_cutoff_ms(parameters))
+        if not record.body.idle_slots and min_ms <= commit_deadline_ms:
+            commit_deadline_ms = min(commit_deadline_ms, of_commits.commit_deadline_ms)
+            of_commits = replace(of_commits, commit_deadline_ms=commit_deadline_ms)
+        if all(item.reveal for item in updates) and max(min_ms, commit_deadline_ms) <= deadline_ms:
+            shift_ms = min(0, deadline_ms - of_reveals.reveal_deadline_ms)
+            of_reveals = compute_deadlines(parameters, opened_ms + header.extension_ms + shift_ms)
     yield from compare_values("the deadline", deadline_ms, of_reveals.reveal_deadline_ms)
     draw_deadline_ms = max(header.deadlines.draw_deadline_ms, published.draw_deadline_ms)
     expected = replace(
@@ -251,6 +265,9 @@ def _check_deadlines(record: RoundRecord, previous: RoundRecord | None) -> Itera
     yield from compare_values("header.deadlines", header.deadlines, expected)
     if any(extension.duration_ms < 0 for extension in header.extensions):
         yield "an extension shortens its window"
+    causes = {extension.cause for extension in header.extensions}
+    if ExtensionCause.REPLAYS in causes and not parameters.sequence_replay_us:
+        yield "replays extended the commit window, but sequence_replay_us is 0"
     if previous and previous.header.protocol_version > 1 and previous.header.abandon_reason is None:
         end_ms = previous.header.deadlines.reveal_deadline_ms
         if opened_ms < end_ms:

@@ -19,6 +19,12 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     commit_window_ms: Annotated[int, describe_setting("Time to train and commit.")] = 420_000
     reveal_window_ms: Annotated[int, describe_setting("Time to upload reveals.")] = 120_000
+    early_close_ms: Annotated[
+        int,
+        describe_setting(
+            "Age of a round from which a window closes once every slot has delivered; 0 never.", 0
+        ),
+    ] = 20_000
     drain_timeout_ms: Annotated[
         int, describe_setting("Wait for a stalled storage node; each logged reveal restarts it.")
     ] = 20_000
@@ -44,6 +50,12 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     evaluation_time_ms: Annotated[
         int, describe_setting("Time that the slowest supported validator needs for one evaluation.")
     ] = 1_000
+    sequence_replay_us: Annotated[
+        int,
+        describe_setting(
+            "Time to replay a sequence; the commit window grows until a sample fits. 0: never.", 0
+        ),
+    ] = 0
     validator_bytes_per_s: Annotated[
         int, describe_setting("Download rate of the slowest supported validator.")
     ] = 100_000_000

@@ -60,6 +60,7 @@ class ExtensionCause(StrEnum):
 
     LOG_OUTAGE = "log_outage"
     NO_WRITE_QUORUM = "no_write_quorum"
+    REPLAYS = "replays"  # no fault: the validators need the time for the round's sample
 
 
 class Extension(msgspec.Struct, frozen=True):

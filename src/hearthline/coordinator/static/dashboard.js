@@ -81,7 +81,8 @@ function renderStatus({ pool, status, totals, opening }) {
     status.is_paused && status.phase !== "final" && "The pool pauses after this round.",
     status.fallback_round_count && `${status.fallback_round_count} more round(s) merge only replayed updates.`,
     fallbackReason && `This round falls back. ${explainFallback(fallbackReason)}`,
-    status.extension_ms && `Outages extended the round by ${status.extension_ms / 1000} s.`,
+    ...status.extensions.map(({ cause, duration_ms: durationMs }) =>
+      `${cause === "replays" ? "The validators' replays" : "Outages"} extended the round by ${durationMs / 1000} s.`),
     ...status.lost_rounds.map(([first, last]) => `A restore skipped rounds ${first} to ${last}.`),
   ];
   setContent("pool", `${pool.genesis.model.name} · pool `, createDigest(pool.pool_id));

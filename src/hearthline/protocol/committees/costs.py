@@ -39,6 +39,15 @@ def count_gradient_tokens(spec: ModelSpec) -> int:
     return GRADIENT_PASS_COST * spec.batch_token_count
 
 
+def estimate_shard_replay_ms(spec: ModelSpec, parameters: Parameters) -> int:
+    """Return the time to replay a shard: by `sequence_replay_us`, or else `evaluation_time_ms`."""
+    sequence_count = parameters.training.shard_sequence_count
+    if parameters.sequence_replay_us:
+        return -(-sequence_count * parameters.sequence_replay_us // 1000)
+    token_count = count_replay_tokens(spec, sequence_count)
+    return CostModel(spec, parameters).estimate_compute_ms(token_count)
+
+
 class CostModel:
     """Converts tokens and bytes to milliseconds."""
 

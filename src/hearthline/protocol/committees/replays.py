@@ -21,7 +21,11 @@ from hearthline.protocol.committees.audits import (
     is_small_pool,
 )
 from hearthline.protocol.committees.context import RevealedUpdate
-from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
+from hearthline.protocol.committees.costs import (
+    CostModel,
+    count_replay_tokens,
+    estimate_shard_replay_ms,
+)
 from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.records import (
     AuditDraw,
@@ -99,7 +103,6 @@ class RoundReplays:
         self._late_keys: set[PublicKey] = set()
         self._sample_auditors: dict[PublicKey, tuple[int, ...]] = {}  # in the order of the draw
         self._vote_starts: dict[PublicKey, AuditProgress] = {}
-        self._announced_validators: set[int] = set()
         self._tasks: dict[PublicKey, Audit | Sample] = {}
         self._open_votes: list[Audit] = []
         self._has_unreplayed_keys = False  # that are eligible, and have committed
@@ -107,6 +110,9 @@ class RoundReplays:
         self._voted_updates: list[RevealedUpdate] = []  # of `_finished`
         self._opened_ms = 0  # of the tasks
         self._wait_end_ms: int | None = None
+        self._replay_ms = estimate_shard_replay_ms(registry.spec, opening.parameters)
+        self._backlog_ends_ms: dict[int, int] = {}  # of the announced replays, by validator
+        self._end_ms = 0  # by which every announced replay can be answered
 
     @property
     def is_wait_over(self) -> bool:
@@ -115,6 +121,12 @@ class RoundReplays:
         Their replacements would need the time of whole replays, which silence could add for free.
         """
         return self._wait_end_ms is not None and self._registry.clock_ms >= self._wait_end_ms
+
+    def get_remaining_ms(self, key_count: int) -> int:
+        """Return the time that the replays still need; 0 if `key_count` keys are covered."""
+        if not self._is_enabled or key_count <= self._covered_count:
+            return 0
+        return max(0, self._end_ms - self._registry.clock_ms)
 
     def announce_replays(self, standings: Mapping[PublicKey, Standing]) -> None:
         """Draw from the keys that have a slot at the cutoff, and tell the auditors."""
@@ -151,6 +163,15 @@ class RoundReplays:
         """Request the results for the committed `shards`. Idle reservations prevent no vote."""
         registry, self._opened_ms = self._registry, self._registry.clock_ms
         self.are_awaited = self._is_enabled and len(shards) <= self._covered_count
+        parameters, shard_size = (
+            registry.parameters,
+            registry.opening.procedure.shard_sequence_count,
+        )
+        has_partial_shards = any(shard.sequence_count < shard_size for shard in shards)
+        answer_ms = max(
+            parameters.task_timeout_ms, has_partial_shards * parameters.reveal_window_ms // 2
+        )
+        self._end_ms = max(self._end_ms, registry.clock_ms + answer_ms)
         if self.are_awaited:
             self._sample_auditors = {}
             self._budget.total_count = len(shards) * len(registry.keys)  # to replace any auditor
@@ -170,7 +191,7 @@ class RoundReplays:
                 self._has_unreplayed_keys = self._is_enabled
         self._fall_back(fallback_reason)
         self.advance_votes()
-        registry.publish_event(sorted(self._announced_validators), AnnouncementsEnded())
+        registry.publish_event(sorted(self._backlog_ends_ms), AnnouncementsEnded())
 
     def advance_votes(self) -> None:
         """Count the new answers."""
@@ -341,6 +362,8 @@ class RoundReplays:
         sequence_count = registry.opening.procedure.shard_sequence_count
         event = ReplayAnnounced(Shard(key, derive_shard_seed(self._seed, key), sequence_count))
         for validator in auditors:
-            self._announced_validators.add(validator)
+            start_ms = max(registry.clock_ms, self._backlog_ends_ms.get(validator, 0))
+            self._backlog_ends_ms[validator] = start_ms + self._replay_ms
+            self._end_ms = max(self._end_ms, start_ms + self._replay_ms)
             registry.statistics[validator].announced_count += 1
             registry.publish_event((validator,), event)

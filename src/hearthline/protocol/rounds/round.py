@@ -148,7 +148,7 @@ class Round:
         """For how long the operator has been allowed to abandon the round; negative before that.
 
         The pool's current parameters count too, so a window that was set far too long can be
-        corrected. No round is shorter than a commit window, on which a restore relies.
+        corrected.
         """
         candidates = (self.opening.parameters, self._pool.parameters)
         return self.committees.clock_ms - min(map(self._compute_overdue_clock_ms, candidates))
@@ -188,6 +188,7 @@ class Round:
         slot = self.submissions.add_reservation(message)
         if self.submissions.admission.is_cutoff_over:
             self.committees.replays.add_late_key(message.key)
+            self._extend_for_replays()
         return slot
 
     def process_reveal(self, entry: RevealEntry) -> Receipt | Refusal:
@@ -241,6 +242,7 @@ class Round:
         self._record_progress()
         self.windows.advance_deadline(now_ms)
         self._advance_commit_window()
+        self._close_window_early()
         if self.phase is Phase.REVEAL and self.windows.is_seal_due():
             self._seal_reveals()
         elif self.phase is Phase.REVEAL:
@@ -284,6 +286,25 @@ class Round:
         self.submissions.has_commit_deadline_passed = now_ms > deadline_ms
         if self.phase is Phase.COMMIT and self.windows.is_commit_close_due(now_ms):
             self._close_commits()
+
+    def _close_window_early(self) -> None:
+        """Close a window that awaits no slot, once newcomers and the sample have had their time."""
+        submissions, min_age_ms = self.submissions, self.opening.parameters.early_close_ms
+        admission, is_commit_phase = submissions.admission, self.phase is Phase.COMMIT
+        if not (0 < min_age_ms <= self.committees.clock_ms and admission.is_cutoff_over):
+            return
+        expected_count = len(admission.standings if is_commit_phase else submissions.commits)
+        count = len(submissions.commits if is_commit_phase else submissions.reveals)
+        if not 0 < count == expected_count or self.committees.replays.get_remaining_ms(count):
+            return
+        if self.windows.close_window_early(self.phase, self._pool.time_ms) and is_commit_phase:
+            self._close_commits()
+
+    def _extend_for_replays(self) -> None:
+        if self.opening.parameters.sequence_replay_us:
+            key_count, now_ms = len(self.submissions.admission.standings), self._pool.time_ms
+            remaining_ms = self.committees.replays.get_remaining_ms(key_count)
+            self.windows.extend_commit_window(now_ms + remaining_ms, now_ms)
 
     def _advance_drain(self) -> None:
         """Close ever smaller waves as the storage nodes that still send heartbeats drain."""
@@ -347,6 +368,7 @@ class Round:
         if not (admission := self.submissions.admission).is_cutoff_over:
             admission.end_cutoff()
             self.committees.replays.announce_replays(admission.standings)
+            self._extend_for_replays()
 
     def _close_commits(self) -> None:
         opening, submissions, shards = self.opening, self.submissions, self.submissions.shards

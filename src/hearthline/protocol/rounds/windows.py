@@ -148,6 +148,30 @@ class Windows:
         undrained_nodes = self._storage.get_undrained_nodes(self.deadlines.commit_deadline_ms)
         return now_ms > self._commit_close_ms or self._get_down_nodes().issuperset(undrained_nodes)
 
+    def extend_commit_window(self, end_ms: int, now_ms: int) -> None:
+        """Move the commit deadline to `end_ms`, when the replays end, unless it has passed."""
+        if self._phase is Phase.COMMIT and now_ms <= self._deadline_ms < end_ms:
+            self._move_deadlines(ExtensionCause.REPLAYS, end_ms - self._deadline_ms, now_ms)
+
+    def close_window_early(self, phase: Phase, now_ms: int) -> bool:
+        """Make `now_ms` the final deadline of `phase`. Return False after its send-by time.
+
+        The log must have every message that the window can accept, so storage confirms nothing.
+        """
+        is_open = phase is self._phase and not self.is_reveal_deadline_final
+        if not is_open or now_ms >= self._deadline_ms - self._margin_ms:
+            return False
+        if phase is Phase.COMMIT:
+            self.deadlines = replace(self.deadlines, commit_deadline_ms=now_ms)
+            self._start_phase(Phase.REVEAL, now_ms)
+        else:
+            send_by_ms = now_ms - self._margin_ms
+            self.deadlines = replace(
+                self.deadlines, send_by_ms=send_by_ms, reveal_deadline_ms=now_ms
+            )
+            self._start_phase(Phase.SCORE, now_ms)
+        return True
+
     def expect_reveals(self, keys: Iterable[PublicKey], now_ms: int) -> None:
         """Note that the commits close, and which `keys` have committed."""
         self._unrevealed_keys, self._commit_close_ms = set(keys), now_ms
