@@ -148,6 +148,13 @@ def test_substituted_batch_fails_verification(trained, batch, problem):
     assert problem in list_problems(trained.pool, record)[-1]
 
 
+def test_batch_that_is_listed_as_reused_needs_the_parameter(trained):
+    body = replace(trained.last.body, step_batch=(0, 0), reused_batches=((0, 0),))
+    problems = " ".join(list_problems(trained.pool, replace(trained.last, body=body)))
+    assert "reuse_held_out is off" in problems
+    assert "not fresh" not in problems
+
+
 @pytest.mark.parametrize("field", ["model", "velocity"])
 def test_substituted_output_fails_verification(trained, field):
     header = replace(trained.last.header, **{field: getattr(trained.first.header, field)})

@@ -6,8 +6,11 @@ from collections import Counter
 import pytest
 from msgspec.structs import replace
 
+from devtools.simulation.histories import list_problems
 from hearthline.protocol.batch_usage import BatchUsage, sort_round_batches
-from hearthline.protocol.entries import AddData, WithdrawData
+from hearthline.protocol.entries import AddData, SetParameters, WithdrawData
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import run_round
 from tests.support.simulation import create_pool
 
@@ -145,3 +148,23 @@ def test_loss_that_rises_with_added_data_is_no_plateau():
     state.process_operator_entry(AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
     assert add_rounds(5, 38, 30, 29, 28, 27, 26, 25, 24) is None
     assert "plateau" in add_rounds(24, 25, 24, 24)
+
+
+def test_used_batches_are_drawn_again_only_if_the_operator_allows_it():
+    pool = create_pool(4)
+    add_segment(pool, held_out_batch_count=7)
+    pool.propose_entry(WithdrawData(0))
+    records = [run_round(pool, 2) for _ in range(2)]
+    assert "no unused held-out batch" in pool.machine.get_status().stop_reason
+
+    pool.propose_entry(SetParameters(replace(pool.machine.parameters, reuse_held_out=True)))
+    records += [run_round(pool, 2) for _ in range(6)]
+    assert [len(record.body.reused_batches) for record in records] == [0, 0, 2, 3, 3, 3, 3, 3]
+    assert len({record.body.reused_batches for record in records[3:]}) > 1
+    assert {index for record in records[2:] for index, _ in record.body.reused_batches} == {1}
+    assert list_problems(pool.genesis_json, records) == []
+
+
+def test_open_training_reuses_no_batch():
+    with pytest.raises(ValueError, match="reuse_held_out needs"):
+        Parameters(reuse_held_out=True, training=TrainingConfig(mode="open"))

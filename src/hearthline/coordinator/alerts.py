@@ -199,9 +199,10 @@ def _list_awaited_validators(registry: TaskRegistry, status: Status) -> list[Pub
 
 
 def _list_warnings(machine: StateMachine, status: Status) -> Iterator[str]:
+    may_reuse = machine.parameters.reuse_held_out
     if status.stop_reason:
         yield f"Training has stopped: {status.stop_reason}."
-    elif status.remaining_round_count < _MIN_REMAINING_ROUND_COUNT:
+    elif status.remaining_round_count < _MIN_REMAINING_ROUND_COUNT and not may_reuse:
         yield f"Data for {status.remaining_round_count} rounds is left: `hearthline pool add-data`."
     if status.audit_warning:
         yield f"Pay is waiting: {status.audit_warning}."

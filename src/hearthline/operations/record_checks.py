@@ -201,6 +201,10 @@ def _check_opening(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
         yield "the scoring rules do not follow from the opening"
     if opening.reward_budget > parameters.round_reward:
         yield f"reward_budget is {opening.reward_budget}, more than round_reward"
+    if body.reused_batches and not parameters.reuse_held_out:
+        yield "it reuses held-out batches, but reuse_held_out is off"
+    if len({*body.score_batches, body.step_batch}) <= len(body.score_batches):
+        yield "it uses a held-out batch twice"
     if header.reveal_count and header.abandon_reason is None:
         count = len(body.score_batches) + (body.step_batch is not None)
         expected_count = body.challenge.rules.gradient_batch_count + 1

@@ -204,25 +204,33 @@ class RoundVerifier:
             body = (await self._fetch_record(self._unread_round)).view.body
             if segment_index >= len(body.opening.data):
                 break
+            self._last_indexes |= _list_exhausted_segments(body)
             for _, _, (index, batch_index) in reversed(_list_batches(body)):
                 self._last_indexes.setdefault(index, batch_index)
             self._unread_round = await self._connection.find_previous_round(self._unread_round)
         return self._last_indexes.get(segment_index, -1)
 
     async def _check_batches(self, body: RoundBody) -> None:
-        """Raise unless each held-out batch is fresh and under its segment's Merkle root."""
+        """Raise unless each held-out batch is under its segment's Merkle root, and fresh.
+
+        Only a batch that the record lists as reused need not be fresh.
+        """
         requests, number = _list_batches(body), body.opening.round_number
         batches = await asyncio.gather(
             *(self._coordinator.get_batch(number, purpose, index) for purpose, index, _ in requests)
         )
         for (purpose, _, batch_id), batch in zip(requests, batches, strict=True):
             segment_index, batch_index = batch_id
-            if batch_index <= await self._fetch_last_index(segment_index):  # they are used in order
+            is_reused = batch_id in body.reused_batches
+            # Fresh batches are used in order.
+            if not is_reused and batch_index <= await self._fetch_last_index(segment_index):
                 raise HearthlineError(f"the {purpose} batch {batch_id} is not fresh")
             if (batch.segment_index, batch.batch_index) != batch_id:
                 raise HearthlineError(f"the disclosed {purpose} batch is not batch {batch_id}")
             decode_held_out_batch(self._genesis.model, body.opening.data, batch)
-            self._last_indexes[segment_index] = batch_index
+            if not is_reused:
+                self._last_indexes[segment_index] = batch_index
+        self._last_indexes |= _list_exhausted_segments(body)
 
     async def _check_model(self, stored: StoredRecord) -> None:
         """Raise unless the accepted updates give the bytes of the published model and velocity."""
@@ -234,6 +242,15 @@ class RoundVerifier:
             await check_duplicates(storage, self._genesis.model, record.body, pairs, indexes)
         if record.header.accepted_count:
             await recompute_outputs(storage, self._genesis.model, record)
+
+
+def _list_exhausted_segments(body: RoundBody) -> dict[int, int]:
+    """Return the last batch's index of each segment from which the round has reused a batch."""
+    return {
+        index: segment.held_out_batch_count - 1
+        for index, segment in enumerate(body.opening.data)
+        if any(segment_index == index for segment_index, _ in body.reused_batches)
+    }
 
 
 def _list_batches(body: RoundBody) -> list[tuple[BatchPurpose, int, BatchId]]:

@@ -4,7 +4,7 @@ A segment with n training sequences is due at the times 1/n, 2/n, ..., and the n
 segment that is due next.
 """
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Container, Mapping, Sequence
 from fractions import Fraction
 
 import msgspec
@@ -113,13 +113,21 @@ class BatchUsage(msgspec.Struct):
             self.used_counts[root] = max(count, self.used_counts.get(root, 0))
 
     def take_batches(
-        self, segments: Sequence[DataSegment], count: int, seed: Seed
+        self, segments: Sequence[DataSegment], count: int, seed: Seed, *, may_reuse: bool = False
     ) -> tuple[BatchId, ...]:
         """Mark up to `count` further batches as used, and return them.
 
-        `seed` shuffles their segments; otherwise, one segment could supply every step batch.
+        `seed` shuffles their segments; otherwise, one segment could supply every step batch. With
+        `may_reuse`, a segment without unused batches supplies random ones that earlier rounds used.
         """
-        batches = [batch for _ in range(count) if (batch := self._take_batch(segments))]
+        spare_batches = {
+            index: compute_shuffle(seed, self._count_used_batches(segment), "reused", index)
+            for index, segment in enumerate(segments)
+            if may_reuse and not segment.is_withdrawn and self.count_unused_batches(segment) < count
+        }
+        batches = [
+            item for _ in range(count) if (item := self._take_batch(segments, spare_batches))
+        ]
         order = compute_shuffle(seed, len(batches), "batch-order")
         segment_indexes = [batches[index][0] for index in order]
         by_segment = {
@@ -128,24 +136,34 @@ class BatchUsage(msgspec.Struct):
         }
         return tuple(next(by_segment[index]) for index in segment_indexes)
 
-    def _list_next_numerators(self, segments: Sequence[DataSegment]) -> dict[int, int]:
+    def _count_used_batches(self, segment: DataSegment) -> int:
+        return min(self.get_used_count(segment), segment.held_out_batch_count)
+
+    def _list_next_numerators(
+        self, segments: Sequence[DataSegment], reusable_indexes: Container[int] = ()
+    ) -> dict[int, int]:
         """Return the numerator of the next due time, by the index of each segment with batches."""
         last_numerator, last_index = self.last_due_time
         last_time = Fraction(last_numerator, _get_weight(segments[last_index]))
         return {
             index: _find_next_numerator(segments, index, last_time, last_index)
             for index, segment in enumerate(segments)
-            if self.count_unused_batches(segment)
+            if self.count_unused_batches(segment) or index in reusable_indexes
         }
 
-    def _take_batch(self, segments: Sequence[DataSegment]) -> BatchId | None:
+    def _take_batch(
+        self, segments: Sequence[DataSegment], spare_batches: Mapping[int, list[int]]
+    ) -> BatchId | None:
+        reusable_indexes = {index for index, batches in spare_batches.items() if batches}
         due_times = [
             (Fraction(numerator, _get_weight(segments[index])), index, numerator)
-            for index, numerator in self._list_next_numerators(segments).items()
+            for index, numerator in self._list_next_numerators(segments, reusable_indexes).items()
         ]
         if not due_times:
             return None
         _, index, numerator = min(due_times)
         self.last_due_time, batch_index = (numerator, index), self.get_used_count(segments[index])
+        if not self.count_unused_batches(segments[index]):
+            return index, spare_batches[index].pop()
         self.used_counts[segments[index].held_out_root] = batch_index + 1
         return index, batch_index

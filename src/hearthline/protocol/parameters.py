@@ -146,6 +146,13 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     target_loss: Annotated[
         float, Meta(description="Evaluation loss, in nats, at which training stops.", ge=0, le=1000)
     ] = 0.0
+    # Lets little data last for any number of rounds. It is off because a reused batch is public,
+    # and the step search can overfit it. Turn it on if the held-out data ends before the loss stops
+    # falling (journal/small-pool.md).
+    reuse_held_out: Annotated[
+        bool,
+        Meta(description="Draw used held-out batches again instead of stopping; replayed only."),
+    ] = False
     plateau_rounds: Annotated[
         int, describe_setting("Trained rounds without progress that stop training; 0 never.", 0)
     ] = 20
@@ -192,6 +199,10 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         if self.quorum_size > self.committee_size:
             raise ValueError(
                 f"quorum_size ({self.quorum_size}) exceeds committee_size ({self.committee_size})"
+            )
+        if self.reuse_held_out and self.training.mode == "open":
+            raise ValueError(
+                'reuse_held_out needs training.mode "replayed"; workers would train on the batches'
             )
         try:
             re.compile(self.payout_address_pattern, re.ASCII)

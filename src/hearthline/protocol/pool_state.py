@@ -121,7 +121,9 @@ class PoolState(msgspec.Struct, kw_only=True):
 
     def get_stop_reason(self) -> str | None:
         """Return why the next round cannot train, if it cannot."""
-        if not self.remaining_round_count or not count_training_sequences(self.data):
+        batch_count = sum(item.held_out_batch_count for item in self.data if not item.is_withdrawn)
+        can_reuse = self.parameters.reuse_held_out and batch_count >= self.batches_per_round
+        if not (self.remaining_round_count or can_reuse) or not count_training_sequences(self.data):
             if sum(self.count_unused_batches()) >= self.batches_per_round:
                 return "the added data has no unused held-out batch; add more data, or withdraw it"
             return "no unused held-out batch or no training data is left; add data to continue"

@@ -281,6 +281,7 @@ class RoundBody(msgspec.Struct, frozen=True, kw_only=True):
     audits: list[AuditResult]
     transfers: list[Transfer]
     evidence: Evidence
+    reused_batches: tuple[BatchId, ...] = ()  # that earlier rounds had, under `reuse_held_out`
     vetted_keys: tuple[PublicKey, ...] = ()  # by the operator, since the previous final round
     idle_slots: tuple[tuple[PublicKey, Standing], ...] = ()  # of the keys that did not commit
     refund_inputs: RefundInputs = msgspec.field(default_factory=RefundInputs)

@@ -196,6 +196,7 @@ def _settle_round(
         challenge=round_.challenge,
         score_batches=round_.disclosed_batches.score,
         step_batch=round_.disclosed_batches.step,
+        reused_batches=round_.reused_batches,
         updates=workers.updates,
         validators=[
             _settle_validator(pool, result, reward, opening.parameters.slash_percent)

@@ -106,6 +106,7 @@ class Round:
         self.challenge: RoundChallenge | None = None
         self.screened_indexes: set[int] = set()
         self.disclosed_batches = DisclosedBatches()
+        self.reused_batches: tuple[BatchId, ...] = ()
         self.final_model: FinalModel | None = None
         self.abandon_reason: str | None = None
         self.timeline_ms = {"opened": pool.time_ms}
@@ -403,8 +404,13 @@ class Round:
 
     def _take_batches(self, score_count: int) -> tuple[BatchId, ...]:
         """Return the score batches, and take the step batch too."""
-        batches = self._pool.batch_usage.take_batches(self.opening.data, score_count + 1, self.seed)
-        batches = sort_round_batches(self.opening.data, batches)
+        usage, data, parameters = self._pool.batch_usage, self.opening.data, self.opening.parameters
+        used_counts = list(map(usage.get_used_count, data))
+        batches = usage.take_batches(
+            data, score_count + 1, self.seed, may_reuse=parameters.reuse_held_out
+        )
+        self.reused_batches = tuple(item for item in batches if item[1] < used_counts[item[0]])
+        batches = sort_round_batches(data, batches)
         self._step_batch = batches[-1]
         return batches[:-1]
 
