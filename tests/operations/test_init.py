@@ -60,6 +60,22 @@ def test_init_records_the_options_and_keeps_private_files_private(tmp_path, mode
         assert path.stat().st_mode & 0o077 == 0
 
 
+def test_few_rows_get_batches_and_windows_that_fit_them(tmp_path):
+    records = [{"messages": build_chat(text[:9], text[9:30])} for text in generate_texts(4000)]
+    (tmp_path / "chat.jinja").write_text(CHAT_TEMPLATE)
+    summary = invoke_json(
+        *("init", tmp_path / "pool", "--model=tiny", "--chat-template", tmp_path / "chat.jinja"),
+        *("--data", write_json_lines(tmp_path / "chat.jsonl", records)),
+    )
+    pool = PoolDirectory(tmp_path / "pool")
+    parameters, round_count = pool.config.parameters, summary["forecast"]["remaining_round_count"]
+    assert pool.genesis.model.batch_sequence_count == 16 and round_count >= 15
+    trained_count = round_count * parameters.training.shard_sequence_count
+    assert summary["epochs_per_worker"] == trained_count / pool.genesis.data.training_sequence_count
+    assert (parameters.commit_window_ms, parameters.reveal_window_ms) == (60_000, 30_000)
+    assert parameters.sequence_replay_us > 0
+
+
 def test_chat_data_sets_the_sequence_length_and_is_previewed(tmp_path):
     records = [
         {"messages": build_chat(f"\x1b{text[:9]}", text[9:])} for text in generate_texts(200)

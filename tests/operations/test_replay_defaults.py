@@ -7,7 +7,12 @@ from msgspec.structs import replace
 
 from devtools.simulation import world
 from devtools.simulation.world import SPEC
-from hearthline.operations.init import fit_window_to_replays
+from hearthline.operations.init import report_replay_limits
+from hearthline.operations.pace_defaults import (
+    compute_extended_window_ms,
+    fit_replay_time,
+    fit_windows,
+)
 from hearthline.operations.pay_defaults import fit_pay_defaults
 from hearthline.operations.replay_defaults import (
     compute_default_shard_limit,
@@ -19,6 +24,7 @@ from hearthline.operations.risk import fit_committee_size
 from hearthline.operations.upgrade import list_upgrade_warnings
 from hearthline.pool.config_editing import override_parameters
 from hearthline.protocol.committees.replays import count_announced_replays
+from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Stake
 from hearthline.protocol.rounds.admission import compute_cutoff_ms
@@ -63,7 +69,7 @@ def test_small_pool_is_sized_for_the_workers_that_its_votes_cover(validator_coun
     assert size > compute_default_shard_limit(SPEC, Parameters(), validator_count, ["max_workers"])
     parameters = fit_pay_defaults(SPEC, set_shard_size(size), validator_count, ())
     assert list_replay_warnings(SPEC, replace(parameters, max_workers=12), validator_count) == []
-    assert fit_window_to_replays(SPEC, parameters, validator_count, (), lines.append) == parameters
+    report_replay_limits(SPEC, parameters, validator_count, (), lines.append)
     assert len(lines) == 1 and re.match(r"With over 1[23] workers", lines[0])
 
 
@@ -102,9 +108,38 @@ def test_upgrade_after_a_restore_counts_unconfirmed_stakes(confirmed_count):
     assert "for 14 validator(s)" in warning
 
 
-@pytest.mark.parametrize("fixed_names", [[], ["commit_window_ms"], ["shard_sequence_count"]])
-def test_window_grows_for_the_shortest_default_shard_unless_the_operator_chose(fixed_names):
+@pytest.mark.parametrize(
+    ("fixed_names", "can_grow"),
+    [
+        ([], True),
+        (["shard_sequence_count"], True),
+        (["commit_window_ms"], False),
+        (["sequence_replay_us"], False),
+    ],
+)
+def test_window_grows_for_the_sample_unless_the_operator_fixed_it(fixed_names, can_grow):
     parameters, lines = set_shard_size(16, evaluation_time_ms=60_000), []
-    fitted = fit_window_to_replays(SPEC, parameters, 12, fixed_names, lines.append)
-    assert (fitted == parameters) == lines[0].startswith("Warning") == bool(fixed_names)
-    assert bool(list_replay_warnings(SPEC, fitted, 12)) == bool(fixed_names)
+    parameters = fit_replay_time(parameters, 4.0, fixed_names)
+    report_replay_limits(SPEC, parameters, 12, fixed_names, lines.append)
+    (line,) = lines
+    assert ("grows from 420 s to up to 827 s" in line) == can_grow != line.startswith("Warning")
+    assert compute_extended_window_ms(SPEC, parameters, 12, 10) == parameters.commit_window_ms
+
+
+@pytest.mark.parametrize(
+    ("update_mb", "training_s", "validator_count", "fixed_names", "expected_s"),
+    [
+        (1, 5, 3, [], (60, 30)),
+        (10, 40, 3, [], (160, 45)),
+        (40, 250, 3, [], (420, 120)),
+        (1, 5, 3, ["commit_window_ms", "reveal_window_ms"], (420, 120)),
+        (1, 5, 40, [], (420, 120)),
+        (400, 5, 40, [], (420, 325)),
+    ],
+)
+def test_windows_follow_the_shard_and_the_update(
+    update_mb, training_s, validator_count, fixed_names, expected_s
+):
+    spec = replace(SPEC, layout=(TensorSpec("weight", (update_mb, 500_000)),))
+    fitted = fit_windows(spec, Parameters(), 1000 * training_s, validator_count, fixed_names)
+    assert (fitted.commit_window_ms / 1000, fitted.reveal_window_ms / 1000) == expected_s

@@ -84,5 +84,5 @@ def describe_forecast(forecast: "Forecast") -> str:
     unit, unit_s = next((unit for unit in units if forecast.remaining_s >= unit[1]), units[-1])
     duration = f"{forecast.remaining_s / unit_s:.1f} {unit}"
     basis = f"{duration} at {forecast.round_s:,.1f} s per round"
-    basis = basis if forecast.is_measured else f"at least {duration}"
+    basis = basis if forecast.is_measured else f"about {duration} with whole windows"
     return f"{forecast.remaining_round_count:,} rounds ({basis})"

@@ -1,5 +1,6 @@
 """`hearthline init`: create a pool directory."""
 
+import math
 import shlex
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
@@ -228,10 +229,14 @@ def _print_summary(pool: "PoolDirectory", report: "DataReport", as_json: bool) -
     training = state.parameters.training
     token_count = genesis.data.training_sequence_count * spec.sequence_length
     _, update_size = build_update_header(spec, training.shard_sequence_count)
+    round_count = min(forecast.remaining_round_count, state.parameters.max_rounds or math.inf)
+    epochs = round_count * training.shard_sequence_count / genesis.data.training_sequence_count
+    reference_count = max(1, len(state.parameters.reference_workers))
     if as_json:
         summary = {"pool_id": pool.pool_id, "model": spec.name, "forecast": forecast}
         summary |= {"training_token_count": token_count, "update_size": update_size}
         summary |= {"validator_percent": state.parameters.validator_percent}
+        summary |= {"epochs_per_worker": epochs}
         print_json(summary | {"urls": pool.config.coordinator_urls, "data": report})
         return
     print_fields(
@@ -247,6 +252,14 @@ def _print_summary(pool: "PoolDirectory", report: "DataReport", as_json: bool) -
             "Update size": f"{update_size / 1e6:.2f} MB",
             "Training tokens": token_count,
             "Held-out data": data_options.describe_forecast(forecast),
+            "Epochs": (
+                f"{epochs:.2g} per worker in those rounds, so {reference_count * epochs:.2g} with "
+                f"{reference_count} worker(s); reuse_held_out=true allows more"
+            ),
+            "Windows": (
+                f"up to {state.parameters.commit_window_ms / 1000:,g} s to train, "
+                f"and {state.parameters.reveal_window_ms / 1000:,g} s to upload"
+            ),
             **_describe_pay(state.parameters),
             "Configuration": pool.config_path,
             "URL": ",".join(pool.config.coordinator_urls),

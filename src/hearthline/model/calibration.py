@@ -33,8 +33,9 @@ from hearthline.model.targets import choose_targets, find_target_layers
 from hearthline.model.training import ProcedureTrainer, count_public_sequences
 from hearthline.model.tuning import (
     choose_scale_exponent,
+    draw_trial_rows,
     fit_update_rms,
-    is_shard_fitted,
+    measure_sequence_time_s,
     tune_training,
 )
 from hearthline.model.updates import build_update_file
@@ -56,7 +57,6 @@ from hearthline.protocol.scoring.rules import build_rules
 from hearthline.protocol.shards import Shard
 from hearthline.protocol.tokens import Tokens
 from hearthline.protocol.training.procedure import (
-    TRAINING_SHARE,
     ReplayTest,
     ScheduleState,
     TrainingConfig,
@@ -90,7 +90,8 @@ class Calibration(NamedTuple):
     adapter: Adapter
     configuration: Configuration
     evaluation_time_ms: int  # on one thread of this machine
-    training_time_ms: int  # for a whole shard's update file, from the time of an evaluation
+    gradient_time_s: float  # of one sequence, likewise
+    training_time_ms: int  # for a whole shard's update file, likewise
     network: Network
 
 
@@ -398,8 +399,16 @@ def calibrate_model(
     sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, evaluation_tokens)
     evaluation_time_ms = math.ceil(sequence_time_ms * spec.batch_sequence_count)
     max_size = limit_shard_size(spec, evaluation_time_ms)
+    gradient_time_s = measure_sequence_time_s(network, adapter, draw_trial_rows(training_tokens))
     training = tune_training(
-        network, adapter, training_tokens, parameters, training_sequence_count, options, max_size
+        network,
+        adapter,
+        training_tokens,
+        parameters,
+        training_sequence_count,
+        options,
+        max_size,
+        gradient_time_s,
     )
     inputs = ((adapter, adapter), training_tokens, evaluation_tokens, report_progress)
 
@@ -408,14 +417,14 @@ def calibrate_model(
         return _build_configuration(network, replace(parameters, training=training), *inputs)
 
     configuration = _retry_at_lower_rates(configure_pool, network, training, options)
-    shard_time_ms = sequence_time_ms * GRADIENT_PASS_COST * training.shard_sequence_count
-    if is_shard_fitted(training, options):  # by timing real gradients, which cost less than that
-        shard_time_ms = min(shard_time_ms, TRAINING_SHARE * parameters.commit_window_ms)
+    # The preconditioner, the steps, and the declared gains.
+    gradient_count = count_public_sequences(training) + 2 * training.shard_sequence_count
     return Calibration(
         network.spec,
         adapter,
         configuration,
         evaluation_time_ms=evaluation_time_ms,
-        training_time_ms=math.ceil(2 * shard_time_ms),  # train and declare
+        gradient_time_s=gradient_time_s,
+        training_time_ms=math.ceil(1000 * gradient_time_s * gradient_count),
         network=network,
     )

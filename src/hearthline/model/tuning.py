@@ -36,6 +36,12 @@ _MAX_RATE_RATIO = 20  # of an operator's rate to the tuned one
 _TARGET_DIVERGENCE = 0.1  # in nats per token; near the best rate on three models
 
 
+def draw_trial_rows(tokens: Tokens) -> Tokens:
+    """Return the rows of `tokens` on which the training is timed and tuned."""
+    row_count = 3 * _TRIAL_SEQUENCE_COUNT
+    return tokens[np.random.default_rng(0).choice(len(tokens), row_count, len(tokens) < row_count)]
+
+
 def measure_sequence_time_s(network: Network, adapter: Adapter, tokens: Tokens) -> float:
     """Return the CPU time that one thread of this machine needs to train one sequence."""
     passes = network.split_passes(tokens)[:_TIMED_PASS_COUNT]
@@ -99,19 +105,19 @@ def tune_training(
     training_sequence_count: int,
     options: ModelOptions | None = None,
     max_shard_size: int | None = None,
+    sequence_time_s: float | None = None,
 ) -> TrainingConfig:
     """Return `parameters.training` with the values of `options`, and tuned ones for the rest.
 
     `tokens` is a sample of the pool's `training_sequence_count` sequences. `max_shard_size` limits
-    a tuned shard to what the validators can replay.
+    a tuned shard to what the validators can replay. `sequence_time_s` saves its measurement.
     """
     options = options or ModelOptions()
-    row_count = 3 * _TRIAL_SEQUENCE_COUNT
-    rows = tokens[np.random.default_rng(0).choice(len(tokens), row_count, len(tokens) < row_count)]
+    rows = draw_trial_rows(tokens)
     shard_size, batch_size = options.shard_sequence_count, options.training_batch_size
     if shard_size is None:
         window_s = TRAINING_SHARE * parameters.commit_window_ms / 1000
-        size = int(window_s / measure_sequence_time_s(network, adapter, rows))
+        size = int(window_s / (sequence_time_s or measure_sequence_time_s(network, adapter, rows)))
         size -= count_public_sequences(replace(parameters.training, shard_sequence_count=size))
         if 2 * len(adapter) >= parameters.min_preview_update_size:
             size = min(size, compute_max_previewed_shard(len(adapter)))
@@ -137,13 +143,6 @@ def tune_training(
     if options.update_rms is not None:
         return replace(config, update_rms=options.update_rms)
     return fit_update_rms(network, config)
-
-
-def is_shard_fitted(config: TrainingConfig, options: ModelOptions) -> bool:
-    """Return whether tuning sized the shard to train within TRAINING_SHARE of the commit window."""
-    return options.shard_sequence_count is None and config.shard_sequence_count > max(
-        _MIN_SHARD_SIZE, config.training_batch_size
-    )
 
 
 def fit_update_rms(network: Network, config: TrainingConfig) -> TrainingConfig:

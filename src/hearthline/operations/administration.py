@@ -35,7 +35,7 @@ class Forecast(msgspec.Struct, frozen=True):
     remaining_round_count: int
     remaining_s: int
     round_s: float
-    is_measured: bool  # False: `round_s` is only the two windows, and so a lower bound
+    is_measured: bool  # False: `round_s` is only the two windows
 
 
 class Change(msgspec.Struct, frozen=True):

@@ -18,10 +18,15 @@ from hearthline.model.corpus.tokenizer import CorpusTokenizer
 from hearthline.model.presets import ModelOptions, get_default_options
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.base_model import count_parameters, locate_model, store_base_files
+from hearthline.operations.pace_defaults import (
+    describe_extended_window,
+    fit_replay_time,
+    fit_windows,
+    has_exact_commit_window,
+)
 from hearthline.operations.pay_defaults import fit_pay_defaults
 from hearthline.operations.progress import ProgressReporter, format_duration
 from hearthline.operations.replay_defaults import (
-    compute_certified_window_ms,
     compute_default_shard_limit,
     limit_small_pool,
     list_replay_warnings,
@@ -118,6 +123,8 @@ def create_pool(
             is_length_fixed="sequence_length" in (model_options or ()),
             forecast_batch_count=round_count * (parameters.scoring.gradient_batch_count + 1),
             evaluation_batch_count=1,
+            is_batch_size_fixed="batch_sequence_count" in (model_options or ()),
+            min_batch_count=2 * round_count,
         )
         built = builder.build_data(sources, corpus_options, plan, report)
         if "gradient_batch_count" not in fixed_names:
@@ -127,7 +134,8 @@ def create_pool(
             )
 
         report_progress("Calibrating with reference training runs, which can take minutes")
-        options = replace(options, sequence_length=built.sequence_length)
+        batch_size, length = built.evaluation_batches[0].shape
+        options = replace(options, sequence_length=length, batch_sequence_count=batch_size)
         genesis, parameters = builder.build_genesis(
             built, options, parameters, validators, fixed_names
         )
@@ -220,8 +228,9 @@ def choose_shard_limit(
     fixed_names: Collection[str],
     report_line: Callable[[str], None],
 ) -> int | None:
-    """Return the longest default shard that `validator_count` validators can replay, if any do."""
-    if parameters.training.mode == "open" or not validator_count:
+    """Return the longest shard that `validator_count` validators replay in an exact window."""
+    is_replayed = parameters.training.mode == "replayed" and validator_count > 0
+    if not (is_replayed and has_exact_commit_window(parameters, fixed_names)):
         return None
     size = compute_default_shard_limit(spec, parameters, validator_count, fixed_names)
     report_line(
@@ -232,28 +241,24 @@ def choose_shard_limit(
     return size
 
 
-def fit_window_to_replays(
+def report_replay_limits(
     spec: ModelSpec,
     parameters: Parameters,
     validator_count: int,
     fixed_names: Collection[str],
     report_line: Callable[[str], None],
-) -> Parameters:
-    """Lengthen the commit window if even the shortest default shard is too long for the sample."""
+) -> None:
+    """Report what happens when the pool has more workers than its validators replay in time."""
+    if line := describe_extended_window(spec, parameters, validator_count):
+        report_line(line)
     sized = limit_small_pool(parameters, validator_count, fixed_names)
     if sized != parameters and list_replay_warnings(spec, parameters, validator_count):
         report_line(
             f"With over {sized.max_workers:,} workers, slow validators can make rounds fall back; "
             "to size the shards for more, use --set max_workers=N, or more validators"
         )
-    if not (warnings := list_replay_warnings(spec, sized, validator_count)):
-        return parameters
-    if "commit_window_ms" in fixed_names or "shard_sequence_count" in fixed_names:
-        report_line(f"Warning: {warnings[0]}")
-        return parameters
-    window_ms = compute_certified_window_ms(spec, sized, validator_count)
-    report_line(f"commit_window_ms is raised to {window_ms}, so that the validators' replays fit")
-    return replace(parameters, commit_window_ms=window_ms)
+    for warning in list_replay_warnings(spec, sized, validator_count):
+        report_line(f"Warning: {warning}")
 
 
 def _create_keys(pool_path: Path, prefix: str, count: int) -> list[PublicKey]:
@@ -345,10 +350,12 @@ class _GenesisBuilder:
         parameters = replace(parameters, commit_window_ms=window_ms)
         if options.shard_sequence_count is not None:
             fixed_names = {*fixed_names, "shard_sequence_count"}
-        parameters = fit_pay_defaults(result.spec, parameters, validator_count, fixed_names)
-        parameters = fit_window_to_replays(
-            result.spec, parameters, validator_count, fixed_names, report_line
+        parameters = fit_replay_time(parameters, result.gradient_time_s, fixed_names)
+        parameters = fit_windows(
+            result.spec, parameters, result.training_time_ms, validator_count, fixed_names
         )
+        parameters = fit_pay_defaults(result.spec, parameters, validator_count, fixed_names)
+        report_replay_limits(result.spec, parameters, validator_count, fixed_names, report_line)
         genesis = Genesis(
             pool_key=get_public_key(derive_signing_key(self._secret)),
             model=result.spec,

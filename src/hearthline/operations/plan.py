@@ -6,6 +6,7 @@ from collections.abc import Collection
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.operations.pace_defaults import compute_extended_window_ms
 from hearthline.operations.plan_loads import (
     SECONDS_PER_DAY,
     Deployment,
@@ -102,11 +103,14 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
 def estimate_shard_size(
     spec: ModelSpec, parameters: Parameters, validator_count: int, fixed_names: Collection[str]
 ) -> int:
-    """Return the shard size that `init` chooses on a machine with `evaluation_time_ms`."""
+    """Return the shard size that `init` chooses on a machine with `evaluation_time_ms`.
+
+    The commit window is exact unless `sequence_replay_us` is set.
+    """
     batch_ms = GRADIENT_PASS_COST * parameters.evaluation_time_ms
     batch_count = TRAINING_SHARE * parameters.commit_window_ms / batch_ms
     size = math.ceil(batch_count * spec.batch_sequence_count)
-    if parameters.training.mode == "replayed":
+    if parameters.training.mode == "replayed" and not parameters.sequence_replay_us:
         limit = compute_default_shard_limit(spec, parameters, validator_count, fixed_names)
         size = min(size, limit)
     if 2 * spec.value_count < parameters.min_preview_update_size:
@@ -172,7 +176,8 @@ def compute_plan(deployment: Deployment) -> Plan:
     validator = ValidatorLoad(deployment, evidence, screened_count)
     storage = StorageLoad(deployment, validator)
     finalization_s = validator.estimate_finalization_s()
-    round_s = (parameters.commit_window_ms + parameters.reveal_window_ms) / 1000 + finalization_s
+    commit_window_ms = compute_extended_window_ms(spec, parameters, count, worker_count)
+    round_s = (commit_window_ms + parameters.reveal_window_ms) / 1000 + finalization_s
     rounds_per_day = SECONDS_PER_DAY / round_s
     roles = {
         "coordinator": plan_coordinators(deployment, storage.process_count, rounds_per_day),

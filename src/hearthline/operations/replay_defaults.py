@@ -106,7 +106,8 @@ def compute_default_shard_limit(
 def fit_replay_count(spec: ModelSpec, parameters: Parameters, validator_count: int) -> Parameters:
     """Lower `replays_per_validator` until the slowest supported validator keeps up."""
     size = parameters.training.shard_sequence_count
-    while (count := parameters.replays_per_validator) > 1:
+    min_count = _MIN_REPLAY_COUNT if parameters.sequence_replay_us else 1  # the window can grow
+    while (count := parameters.replays_per_validator) > min_count:
         if size <= _compute_max_shard_size(spec, parameters, validator_count):
             break
         parameters = replace(parameters, replays_per_validator=count - 1)
@@ -125,7 +126,9 @@ def fit_small_pool_replays(parameters: Parameters, validator_count: int) -> Para
 def list_replay_warnings(
     spec: ModelSpec, parameters: Parameters, validator_count: int
 ) -> list[str]:
-    """Return a warning with its remedies if the shards are too long for the pool's sample."""
+    """Return a warning with its remedies if the sample does not fit an exact commit window."""
+    if parameters.sequence_replay_us:
+        return []
     size = compute_certified_shard_size(spec, parameters, validator_count)
     shard_size = parameters.training.shard_sequence_count
     if parameters.training.mode == "open" or not validator_count or shard_size <= size:

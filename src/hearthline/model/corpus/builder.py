@@ -18,7 +18,7 @@ from hearthline.model.corpus.loader import read_documents
 from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.model.corpus.pool_text import PoolText
 from hearthline.model.corpus.sources import Source, estimate_text_length
-from hearthline.model.corpus.split import MIN_BATCH_COUNT, Splitter
+from hearthline.model.corpus.split import MIN_BATCH_COUNT, Splitter, fit_batch_size
 from hearthline.model.corpus.split import SegmentPlan as SegmentPlan
 from hearthline.model.corpus.spool import Mask, Spool
 from hearthline.model.corpus.tokenizer import CorpusTokenizer
@@ -109,6 +109,8 @@ class SegmentBuilder:
             self._duplicates.check_pending_records(self._pool_path)
             distinct, long_fingerprints = self._duplicates.find_distinct_documents(spool)
             kept = eligible = usable = self._select_documents(spool, distinct)
+            row_count = spool.count_rows(usable)
+            self._plan = fit_batch_size(self._plan, row_count, options.held_out_percent)
             splitter = Splitter(spool, self._tokenizer, self._plan, self._report, usable)
             pool_share = None
             if self._records:

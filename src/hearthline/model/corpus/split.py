@@ -9,6 +9,7 @@ from functools import partial
 
 import msgspec
 import numpy as np
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from hearthline.model.corpus.options import DataReport
@@ -19,6 +20,7 @@ from hearthline.protocol.errors import HearthlineError
 
 MIN_HELD_OUT_PERCENT, MAX_HELD_OUT_PERCENT = 10, 25  # unless the operator sets the share
 MIN_BATCH_COUNT = 2  # one round: a batch for the gradient and one for the step
+MIN_FITTED_BATCH_SIZE = 16  # the smallest for which the step search and the scores are measured
 
 _NEAR_DUPLICATE_SHARE = 0.5  # of a document's distinctive n-grams that training text has too
 _KEY_LIMIT = 2**63  # higher keys belong to documents that are held out only if no others are left
@@ -32,6 +34,19 @@ class SegmentPlan(msgspec.Struct, frozen=True, kw_only=True):
     is_length_fixed: bool = True  # otherwise `sequence_length` applies only to plain text
     forecast_batch_count: int = 0  # held-out batches that the pool is expected to use
     evaluation_batch_count: int = 0
+    is_batch_size_fixed: bool = True  # otherwise batches shrink to make `min_batch_count`
+    min_batch_count: int = 0
+
+
+def fit_batch_size(plan: SegmentPlan, row_count: int, percent: int | None) -> SegmentPlan:
+    """Halve the batches until the held-out `percent` of `row_count` rows make `min_batch_count`."""
+    held_out_count, size = (
+        row_count * (percent or MAX_HELD_OUT_PERCENT) // 100,
+        plan.batch_sequence_count,
+    )
+    while size >= 2 * MIN_FITTED_BATCH_SIZE and held_out_count < size * plan.min_batch_count:
+        size //= 2
+    return plan if plan.is_batch_size_fixed else replace(plan, batch_sequence_count=size)
 
 
 def _select_lowest(

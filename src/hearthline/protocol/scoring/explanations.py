@@ -86,8 +86,8 @@ def describe_fallback(header: RoundHeader) -> str | None:
     text += explain_fallback(reason)
     if reason is FallbackReason.TOO_FEW_CONFIRMED:
         text += (
-            " If this repeats, lower shard_sequence_count, raise commit_window_ms, or add or "
-            "restart validators."
+            " If this repeats, lower shard_sequence_count, raise sequence_replay_us or "
+            "commit_window_ms, or add or restart validators."
         )
     return text
 

@@ -1,0 +1,100 @@
+"""Fits a pool's windows to its shard and its update. journal/small-pool.md has the measurements."""
+
+import math
+from collections.abc import Collection
+
+from msgspec.structs import replace
+
+from hearthline.protocol.committees.audits import is_small_pool
+from hearthline.protocol.committees.costs import estimate_shard_replay_ms
+from hearthline.protocol.committees.replays import count_announced_replays, count_covered_updates
+from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.rounds.admission import compute_cutoff_ms
+
+# Of a gradient's time: a replay costs 1.15, and the rest is for load and for earlier audits.
+REPLAY_TIME_FACTOR = 1.4
+
+_WINDOW_TIME_FACTOR = 4  # how much slower than this machine a small pool's worker may be
+_MIN_COMMIT_WINDOW_MS, _MIN_REVEAL_WINDOW_MS = 60_000, 30_000
+# An uplink that a shortened reveal window still admits, and one for which a window is lengthened.
+_SLOW_UPLINK_BYTES_PER_S, _TYPICAL_UPLINK_BYTES_PER_S = 250_000, 1_250_000
+
+
+def has_exact_commit_window(parameters: Parameters, fixed_names: Collection[str]) -> bool:
+    """Return whether the operator's settings keep the commit window from growing for a sample."""
+    is_fixed = "commit_window_ms" in fixed_names or "sequence_replay_us" in fixed_names
+    return is_fixed and not parameters.sequence_replay_us
+
+
+def fit_replay_time(
+    parameters: Parameters, gradient_time_s: float, fixed_names: Collection[str]
+) -> Parameters:
+    """Set `sequence_replay_us` from `gradient_time_s`, the measured time of one sequence."""
+    is_fixed = "sequence_replay_us" in fixed_names
+    if is_fixed or has_exact_commit_window(parameters, fixed_names):
+        return parameters
+    time_us = math.ceil(1e6 * REPLAY_TIME_FACTOR * gradient_time_s)
+    return replace(parameters, sequence_replay_us=time_us)
+
+
+def fit_windows(
+    spec: ModelSpec,
+    parameters: Parameters,
+    training_time_ms: int,
+    validator_count: int,
+    fixed_names: Collection[str],
+) -> Parameters:
+    """Shorten a small pool's windows to its shard and update, and lengthen one for a large update.
+
+    Windows close early, so their lengths matter when a key with a slot fails to deliver. A large
+    pool also needs them to spread its load.
+    """
+    is_small = validator_count > 0 and is_small_pool(parameters, validator_count)
+    commit_ms, reveal_ms = parameters.commit_window_ms, parameters.reveal_window_ms
+    if is_small and "commit_window_ms" not in fixed_names:
+        required_ms = _round_to_seconds(_WINDOW_TIME_FACTOR * training_time_ms)
+        commit_ms = min(commit_ms, max(_MIN_COMMIT_WINDOW_MS, required_ms))
+    if "reveal_window_ms" not in fixed_names:
+        slow_ms, typical_ms = (
+            _round_to_seconds(parameters.failover_ms + 2000 * spec.value_count // rate)
+            for rate in (_SLOW_UPLINK_BYTES_PER_S, _TYPICAL_UPLINK_BYTES_PER_S)
+        )
+        if is_small:
+            reveal_ms = min(reveal_ms, max(_MIN_REVEAL_WINDOW_MS, slow_ms))
+        reveal_ms = max(reveal_ms, typical_ms)
+    return replace(parameters, commit_window_ms=commit_ms, reveal_window_ms=reveal_ms)
+
+
+def compute_extended_window_ms(
+    spec: ModelSpec, parameters: Parameters, validator_count: int, worker_count: int
+) -> int:
+    """Return the commit window of a round with `worker_count` workers, with its extension."""
+    is_replayed = parameters.training.mode == "replayed"
+    is_covered = worker_count <= count_covered_updates(parameters, max(1, validator_count))
+    if is_covered or not (is_replayed and parameters.sequence_replay_us):
+        return parameters.commit_window_ms
+    replay_count = count_announced_replays(parameters, validator_count, worker_count)
+    replay_ms = replay_count * estimate_shard_replay_ms(spec, parameters)
+    return max(parameters.commit_window_ms, compute_cutoff_ms(parameters) + replay_ms)
+
+
+def describe_extended_window(
+    spec: ModelSpec, parameters: Parameters, validator_count: int
+) -> str | None:
+    """Return how far a sample can extend the commit window, with the remedies, if it can."""
+    window_ms = compute_extended_window_ms(
+        spec, parameters, validator_count, parameters.max_workers
+    )
+    if not validator_count or window_ms == parameters.commit_window_ms:
+        return None
+    return (
+        f"With over {count_covered_updates(parameters, validator_count):,} workers, the commit "
+        f"window grows from {parameters.commit_window_ms // 1000:,} s to up to "
+        f"{window_ms // 1000:,} s, in which {validator_count:,} validator(s) replay a sample. More "
+        "validators shorten it; with --set commit_window_ms=N, the shards are shortened instead"
+    )
+
+
+def _round_to_seconds(duration_ms: int) -> int:
+    return -(-duration_ms // 1000) * 1000
