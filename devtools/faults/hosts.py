@@ -2,27 +2,37 @@
 
 import asyncio
 import errno
+import itertools
 import os
 import pkgutil
 import random
 import re
 import time
 from collections.abc import AsyncIterator, Iterator, Mapping
-from contextlib import AbstractAsyncContextManager, ExitStack, asynccontextmanager, contextmanager
+from contextlib import (
+    AbstractAsyncContextManager,
+    AbstractContextManager,
+    ExitStack,
+    asynccontextmanager,
+    contextmanager,
+    suppress,
+)
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import msgspec
 
 from devtools.faults.disk import VirtualDisk
 from devtools.faults.namespaces import advance_monotonic_clock, enter_namespace, isolate_thread
-from devtools.faults.network import Link, VirtualNetwork
+from devtools.faults.network import Direction, Link, VirtualNetwork
 from devtools.faults.pool_operator import PoolOperator
 from devtools.faults.scenarios import REPLACEMENTS
+from devtools.faults.sites import Sites
+from devtools.faults.throttling import DiskQueue, set_disk_rate, throttle_reads, throttle_syncs
 from hearthline.bench.addresses import build_config
 from hearthline.bench.nodes import MachineNodes
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.scenario import LEADER, Action
+from hearthline.bench.scenario import LEADER, Action, Fault, SiteAction
 from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
 
@@ -32,6 +42,14 @@ _STALL_GAP_S = 0.1
 _MAX_CLOCK_STEP_S = 365 * 86_400
 _PARTIAL_CUT_PROBABILITY = 0.3  # per direction, so about half of the hosts stay connected
 _RESTART_TIMEOUT_S = 10  # another fault can cost the quorum during a rolling restart
+_SLOWDOWN_FACTOR = 100
+_BYTES_PER_MBIT = 125_000
+_LINK_DIRECTIONS: dict[Action, Direction] = {
+    "slow_uplink": "up",
+    "slow_downlink": "down",
+    "slow_to_clients": "clients",
+}
+_THROTTLES = ("throttle_writes", "throttle_reads")
 _SQLITE_ERRORS = {
     errno.EIO: ["disk I/O error"],
     errno.ENOSPC: ["disk I/O error", "database or disk is full"],
@@ -43,7 +61,7 @@ _STARTED_PATTERN = re.compile(
 
 
 class VirtualHostNodes(MachineNodes):
-    """Gives a virtual host to each server, and to each other node that a fault targets."""
+    """Gives a virtual host to each server, each target of a fault and each node of a site."""
 
     def __init__(self, context: MachineContext) -> None:
         super().__init__(context)
@@ -52,6 +70,9 @@ class VirtualHostNodes(MachineNodes):
         config, scenario = self.pool.config, context.plan.scenario
         names = {node.name for node in config.coordinators} | {node.name for node in config.storage}
         names |= {fault.target for fault in scenario.faults if not fault.target.startswith(LEADER)}
+        self._sites = Sites(context.plan, config)
+        names.update(self._sites.node_names)
+        self._throttles = {fault.action for fault in scenario.faults}.intersection(_THROTTLES)
         # Each role has one spare host, which is named like a further node.
         self._spare_hosts = {
             role: f"{role}-{len(nodes)}"
@@ -60,6 +81,8 @@ class VirtualHostNodes(MachineNodes):
         }
         spare_hosts = list(self._spare_hosts.values())
         self.network = VirtualNetwork(self._directory, sorted(names) + spare_hosts)
+        if scenario.link_mbit_s:
+            self.network.limit_links(scenario.link_mbit_s * _BYTES_PER_MBIT)
         names.update(spare_hosts)
         self._hosts = {name: name for name in names}  # by node name
         self._log_offsets: dict[str, int] = {}  # at each node's latest start
@@ -69,10 +92,15 @@ class VirtualHostNodes(MachineNodes):
         }
         for name in names:
             self.set_clock_offset(name, 0)
+            for action in self._throttles:
+                set_disk_rate(self._directory / f"{name}.{action}", 0)
         storage_hosts = [node.name for node in config.storage] + spare_hosts  # for the certificate
         host_config = build_config(
             [str(self.network.get_address(node.name)) for node in config.coordinators],
-            [(str(self.network.get_address(host)), "") for host in storage_hosts],
+            [
+                (str(self.network.get_address(host)), self._sites.get_site(host))
+                for host in storage_hosts
+            ],
             scenario.placement.base_port,
             context.run_directory if scenario.tls else None,
         )
@@ -83,13 +111,35 @@ class VirtualHostNodes(MachineNodes):
             msgspec.structs.replace(host_config, storage=storage, parameters=config.parameters)
         )
 
-    def apply_action(
-        self, action: Action, name: str, disk_copy: Path | None = None
+    def apply_fault(
+        self, fault: Fault, name: str, disk_copy: Path | None = None
     ) -> AbstractAsyncContextManager[None]:
-        """Return a context during which `action` applies to node `name`."""
+        """Return a context during which `fault` applies to node `name`."""
+        action, host = fault.action, self._hosts.get(name, name)
+        bytes_per_s = self.pool.config.parameters.storage_bytes_per_s // _SLOWDOWN_FACTOR
+        if fault.rate_mbit_s is not msgspec.UNSET:
+            bytes_per_s = round(fault.rate_mbit_s * _BYTES_PER_MBIT)
+        if action in _LINK_DIRECTIONS:
+            return _hold_context(
+                self.network.slow_link(host, _LINK_DIRECTIONS[action], bytes_per_s)
+            )
+        if action in get_args(SiteAction):
+            node_names = {host: name for name, host in self._hosts.items()}
+            links = [
+                (source, destination)
+                for source, destination in itertools.permutations(self.network.host_names, 2)
+                if self._sites.is_cut(
+                    action, name, node_names.get(source, ""), node_names.get(destination, "")
+                )
+            ]
+            return _hold_context(self.network.cut_links(links))
         if action.startswith(("isolate", "partition", "partial_partition")):
             return self._partition_node(action, name)
         match action:
+            case "drop_large_packets":
+                return _hold_context(self.network.drop_large_packets(host))
+            case "throttle_writes" | "throttle_reads":
+                return self._throttle_disk(action, name, bytes_per_s)
             case "hung_disk":
                 return self._hang_disk(name)
             case "failing_disk":
@@ -104,7 +154,13 @@ class VirtualHostNodes(MachineNodes):
                 return self._stall_disk(name)
             case "clock_step":
                 return self._step_clock(name)
-        return super().apply_action(action, name, disk_copy)
+        return super().apply_fault(fault, name, disk_copy)
+
+    def list_affected_nodes(self, action: Action, name: str) -> list[str]:
+        """Return the nodes that `action` makes faulty if its target is node `name`."""
+        if action in get_args(SiteAction):
+            return self._sites.list_affected_nodes(action, name)
+        return super().list_affected_nodes(action, name)
 
     def start_node(
         self, name: str, target: str, arguments: Mapping[str, object] | None = None, **options: Any
@@ -114,6 +170,10 @@ class VirtualHostNodes(MachineNodes):
             arguments = {
                 "namespace_path": self.network.get_namespace_path(self._hosts[name]),
                 "clock_path": self._directory / f"{name}.clock",
+                "rate_paths": {
+                    item: self._directory / f"{name}.{item}" for item in self._throttles
+                },
+                "disk_directory": self._data_directory / name,
                 "target": target,
                 "arguments": arguments or {},
             }
@@ -198,6 +258,15 @@ class VirtualHostNodes(MachineNodes):
             is_over.set()
 
     @asynccontextmanager
+    async def _throttle_disk(
+        self, action: Action, name: str, bytes_per_s: int
+    ) -> AsyncIterator[None]:
+        async with self._locks[name]:
+            set_disk_rate(rate_path := self._directory / f"{name}.{action}", bytes_per_s)
+            yield
+            set_disk_rate(rate_path, 0)
+
+    @asynccontextmanager
     async def _hang_disk(self, name: str) -> AsyncIterator[None]:
         async with self._locks[name]:
             with ExitStack() as stack:
@@ -255,7 +324,8 @@ class VirtualHostNodes(MachineNodes):
             async with self._crash_node("kill", node.name, None):
                 pass
             if len(others) > 2:  # with three coordinators, the pool pauses until all have restarted
-                await self._operator.wait_for_health(node.url, _RESTART_TIMEOUT_S)
+                with suppress(TimeoutError):
+                    await asyncio.wait_for(self.wait_for_health(node.url), _RESTART_TIMEOUT_S)
 
     @asynccontextmanager
     async def _migrate_storage(self, name: str) -> AsyncIterator[None]:
@@ -282,6 +352,12 @@ class VirtualHostNodes(MachineNodes):
         self.set_clock_offset(name, 0)
 
 
+@asynccontextmanager
+async def _hold_context(context: AbstractContextManager[None]) -> AsyncIterator[None]:
+    with context:
+        yield
+
+
 def has_started(log_text: str) -> bool:
     """Return whether the process that logged `log_text` has finished its start."""
     return _STARTED_PATTERN.search(log_text) is not None
@@ -296,7 +372,12 @@ def is_error_at_start(exit_code: int | None, log_text: str, error_number: int) -
 
 
 def run_on_host(
-    namespace_path: Path, clock_path: Path, target: str, arguments: Mapping[str, object]
+    namespace_path: Path,
+    clock_path: Path,
+    rate_paths: Mapping[str, Path],  # by action
+    disk_directory: Path,
+    target: str,
+    arguments: Mapping[str, object],
 ) -> object:
     """Call `target` in a network namespace. The monotonic clock has a new origin at each start."""
     with namespace_path.open() as namespace:
@@ -305,6 +386,10 @@ def run_on_host(
     get_wall_time = time.time
     time.time = lambda: get_wall_time() + float(clock_path.read_bytes())
     time.time_ns = lambda: round(time.time() * 1e9)
+    if rate_path := rate_paths.get("throttle_writes"):
+        throttle_syncs(DiskQueue(rate_path))
+    if rate_path := rate_paths.get("throttle_reads"):
+        throttle_reads(DiskQueue(rate_path), disk_directory)
     return pkgutil.resolve_name(target)(**arguments)
 
 

@@ -1,6 +1,7 @@
-"""A bridge with one network namespace per node, whose links can drop packets in one direction."""
+"""A bridge with one network namespace per node, whose links can be slow or drop packets."""
 
-from collections import Counter
+import itertools
+from collections import Counter, defaultdict
 from collections.abc import Iterator, Sequence
 from contextlib import contextmanager
 from ipaddress import IPv4Address
@@ -13,6 +14,11 @@ CLIENTS = "clients"  # the namespace of the caller, which holds the bridge
 _FIRST_ADDRESS = IPv4Address("198.18.0.1")  # reserved for benchmarks by RFC 2544
 
 Link = tuple[str, str]  # source and destination
+# Of a node's link. `clients` is the part of its uplink that goes to `CLIENTS`.
+Direction = Literal["up", "down", "clients"]
+
+_MAX_SMALL_PACKET_SIZE = 1200
+_UNLIMITED_BYTES_PER_S = 10**10
 
 
 class VirtualNetwork:
@@ -22,6 +28,9 @@ class VirtualNetwork:
         self._directory = directory
         self._indexes = {name: index for index, name in enumerate([CLIENTS, *names])}
         self._cut_counts: Counter[Link] = Counter()
+        self._rates: dict[tuple[str, Direction], list[int]] = defaultdict(list)  # bytes per second
+        self._classified_names: set[str] = set()  # whose uplink has a queue for `CLIENTS`
+        self._table_numbers = itertools.count()
         self._configure_host(CLIENTS, "link add eth0 type bridge")
         for name in names:
             path, port = self.get_namespace_path(name), f"port{self._indexes[name]}"
@@ -51,12 +60,34 @@ class VirtualNetwork:
             if name not in uplink_only_names:
                 self.limit_link(name, "down", bytes_per_s)
 
-    def limit_link(self, name: str, direction: Literal["up", "down"], bytes_per_s: int) -> None:
+    def limit_link(self, name: str, direction: Direction, bytes_per_s: int) -> None:
         """Set the rate of one `direction` of the link of node `name`."""
-        port = f"port{self._indexes[name]}"
-        host, device = (name, "eth0") if direction == "up" else (CLIENTS, port)
-        limit = f"root tbf rate {8 * bytes_per_s} burst 70kb latency 50ms".split()
-        run_command(*self._build_prefix(host), "tc", "qdisc", "replace", "dev", device, *limit)
+        self._rates[name, direction][:1] = [bytes_per_s]
+        self._update_rates(name, direction)
+
+    @contextmanager
+    def slow_link(self, name: str, direction: Direction, bytes_per_s: int) -> Iterator[None]:
+        """Lower a rate while the context is open. Of overlapping limits, the lowest applies."""
+        rates = self._rates[name, direction]
+        rates += [bytes_per_s] if rates else [_UNLIMITED_BYTES_PER_S, bytes_per_s]
+        self._update_rates(name, direction)
+        try:
+            yield
+        finally:
+            rates.remove(bytes_per_s)
+            self._update_rates(name, direction)
+
+    @contextmanager
+    def drop_large_packets(self, name: str) -> Iterator[None]:
+        """Silently drop the packets over 1,200 bytes from node `name` while the context is open."""
+        table = f"netdev fault{next(self._table_numbers)}"
+        hook = f"type filter hook ingress device port{self._indexes[name]} priority 0"
+        rule = f"meta length gt {_MAX_SMALL_PACKET_SIZE} drop"
+        run_command("nft", f"add table {table} {{ chain ingress {{ {hook}; {rule}; }}; }}")
+        try:
+            yield
+        finally:
+            run_command("nft", f"delete table {table}")
 
     @contextmanager
     def cut_links(self, links: Sequence[Link]) -> Iterator[None]:
@@ -68,6 +99,27 @@ class VirtualNetwork:
         finally:
             self._cut_counts.subtract(links)
             self._update_links(links)
+
+    def _update_rates(self, name: str, direction: Direction) -> None:
+        def format_limit(direction: Direction) -> str:
+            bytes_per_s = min(self._rates[name, direction], default=_UNLIMITED_BYTES_PER_S)
+            return f"tbf rate {8 * bytes_per_s} burst 70kb latency 50ms"
+
+        if direction == "down":
+            port = f"port{self._indexes[name]}"
+            host, commands = CLIENTS, [f"qdisc replace dev {port} root {format_limit('down')}"]
+        else:
+            host, commands = name, [f"qdisc replace dev eth0 root handle 1: {format_limit('up')}"]
+        if direction == "clients":
+            if name not in self._classified_names:  # other packets bypass the only class
+                self._classified_names.add(name)
+                commands += [
+                    "qdisc add dev eth0 parent 1:1 handle 2: htb",
+                    "class add dev eth0 parent 2: classid 2:1 htb rate 80gbit",
+                    f"filter add dev eth0 parent 2: u32 match ip dst {_FIRST_ADDRESS} flowid 2:1",
+                ]
+            commands.append(f"qdisc replace dev eth0 parent 2:1 {format_limit('clients')}")
+        run_command(*self._build_prefix(host), "tc", "-batch", "-", input_text="\n".join(commands))
 
     def _configure_host(self, name: str, *first_commands: str) -> None:
         commands = [

@@ -12,7 +12,6 @@ from hearthline.cli.connections import lock_config
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.sessions import create_session, read_response
 from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
-from hearthline.local.health import HEALTHY, check_health
 from hearthline.operations.administration import StorageReport
 from hearthline.pool.config import PoolConfig, read_config, write_config
 from hearthline.pool.directory import PoolDirectory
@@ -55,14 +54,6 @@ class PoolOperator:
                 await asyncio.sleep(_COMMAND_RETRY_DELAY_S)
             else:
                 return self._reload_config()
-
-    async def wait_for_health(self, url: str, timeout_s: float) -> None:
-        """Wait until the server at `url` is healthy, or for `timeout_s`."""
-        with suppress(TimeoutError):
-            async with create_session(self._pool.config.ca_file) as session:
-                async with asyncio.timeout(timeout_s):
-                    while (await check_health(session, [url]))[url] != HEALTHY:
-                        await asyncio.sleep(CHECK_INTERVAL_S)
 
     async def wait_for_handover(self, url: str) -> None:
         """Wait until the `pending_repair_count` of the storage node at `url` is 0."""

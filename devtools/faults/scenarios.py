@@ -4,6 +4,8 @@ import random
 from collections.abc import Sequence
 from typing import NamedTuple, get_args
 
+from msgspec import UNSET, UnsetType
+
 from hearthline.bench.events import ACKNOWLEDGED, CommitAttempt, RevealAttempt
 from hearthline.bench.history import History
 from hearthline.bench.plan import REFERENCE_COUNT
@@ -15,15 +17,16 @@ from hearthline.bench.scenario import (
     CoordinatorCount,
     Fault,
     PlacementOptions,
+    RateAction,
     Scenario,
     is_host_fault,
 )
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.protocol.records import Phase
 
-FIRST_EXTENDED_SEED = (
-    100_000  # lower seeds keep the schedules with which their results were recorded
-)
+# Lower seeds keep the schedules with which their results were recorded.
+FIRST_EXTENDED_SEED = 100_000
+FIRST_SLOW_SEED = 200_000
 REPLACEMENTS: tuple[Action, ...] = ("replace_host", "migrate_storage")
 
 _VIRTUAL_HOST_LAUNCHER = "devtools.faults.hosts:open_virtual_hosts"
@@ -53,6 +56,11 @@ _EXTENDED_ACTIONS: tuple[Action, ...] = (
     *("partial_partition", "hung_disk", "failing_disk") * 2,
 )
 _MAX_EXTENDED_DURATION_S = 15.0  # beyond the timeouts that detect a hung disk or a silent node
+_SLOW_ACTIONS: tuple[Action, ...] = (
+    *get_args(RateAction),
+    *("slow_uplink", "slow_downlink", "drop_large_packets", "isolate", "isolate"),
+)
+_RATE_EXPONENT_RANGE = (-1.3, 1.0)  # 0.05 to 10 Mbit/s
 _DISK_LOSSES: tuple[Action, ...] = ("empty_disk", "old_disk")
 _BLOB_LOSSES: tuple[Action, ...] = (*_DISK_LOSSES, "corrupt_blobs", "delete_blobs", "destroy")
 _OFFSET_RANGES_S: dict[Anchor, tuple[float, float]] = {
@@ -72,6 +80,7 @@ class Step(NamedTuple):
     target: str
     duration_s: float
     delay_s: float = 0.0
+    rate_mbit_s: float | UnsetType = UNSET
 
 
 def schedule_fault_group(
@@ -189,7 +198,8 @@ def draw_scenario(seed: int) -> Scenario:
     """Return a scenario in which each round but the last has one fault group for each role.
 
     Disks are lost within the pool's assumptions: once per run for a minority of coordinators, and
-    once for one storage node. From `FIRST_EXTENDED_SEED` on, there are further kinds of fault.
+    once for one storage node. From `FIRST_EXTENDED_SEED` on, there are further kinds of fault, and
+    from `FIRST_SLOW_SEED` on, slow links and disks.
     """
     rng = random.Random(seed)
     coordinator_count = rng.choices(get_args(CoordinatorCount), weights=(1, 5, 4))[0]
@@ -207,6 +217,8 @@ def draw_scenario(seed: int) -> Scenario:
         ):
             if seed >= FIRST_EXTENDED_SEED:
                 steps = _extend_fault_group(rng, steps)
+            if seed >= FIRST_SLOW_SEED:
+                steps = _slow_fault_group(rng, steps)
             anchor: Anchor = rng.choice([*_OFFSET_RANGES_S, "reveal_deadline"])
             offset_s = rng.uniform(*_OFFSET_RANGES_S[anchor])
             faults += schedule_fault_group(steps, round_number, anchor, offset_s)
@@ -228,6 +240,21 @@ def _extend_fault_group(rng: random.Random, steps: list[Step]) -> list[Step]:
         else step
         for step in steps
     ]
+
+
+def _slow_fault_group(rng: random.Random, steps: list[Step]) -> list[Step]:
+    """Turn half of the groups that lose no disk into slow links and disks, and silent drops."""
+    if any(step.action in (*_BLOB_LOSSES, *REPLACEMENTS) for step in steps) or rng.random() < 0.5:
+        return steps
+    slow_steps = []
+    for step in steps:
+        action, rate_mbit_s = rng.choice(_SLOW_ACTIONS), 10 ** rng.uniform(*_RATE_EXPONENT_RANGE)
+        duration_s = rng.uniform(_DURATION_RANGE_S[0], _MAX_EXTENDED_DURATION_S)
+        has_rate = action in get_args(RateAction)
+        slow_steps.append(
+            Step(action, step.target, duration_s, rate_mbit_s=rate_mbit_s if has_rate else UNSET)
+        )
+    return slow_steps
 
 
 def _draw_steps(

@@ -9,28 +9,38 @@ from msgspec.structs import replace
 
 from devtools.faults.scenarios import (
     FIRST_EXTENDED_SEED,
+    FIRST_SLOW_SEED,
     check_early_commits,
     check_early_reveals,
     draw_scenario,
 )
 from hearthline.bench.events import CommitAttempt, RevealAttempt
 from hearthline.bench.history import History
-from hearthline.bench.scenario import Action, Fault
+from hearthline.bench.scenario import Action, Fault, SiteAction
 from tests.support.histories import build_valid_history
 
 
-def test_earlier_seeds_keep_their_faults():
-    schedules = [
-        (item.coordinators, item.faults)
-        for item in map(draw_scenario, range(0, FIRST_EXTENDED_SEED, 97))
-    ]
-    expected = "d01c70f18e9d1040d00041faec2cedb04bac0ab78ff44cc6710894b4a4c8fc32"
+@pytest.mark.parametrize(
+    ("seeds", "expected"),
+    [
+        (
+            range(0, FIRST_EXTENDED_SEED, 97),
+            "d01c70f18e9d1040d00041faec2cedb04bac0ab78ff44cc6710894b4a4c8fc32",
+        ),
+        (
+            range(FIRST_EXTENDED_SEED, FIRST_SLOW_SEED, 97),
+            "33aa5ca5c033269d2a0046ed489130913268c5c87ac99c1b753e0a36abf59335",
+        ),
+    ],
+)
+def test_earlier_seeds_keep_their_faults(seeds, expected):
+    schedules = [(item.coordinators, item.faults) for item in map(draw_scenario, seeds)]
     assert hashlib.sha256(msgspec.json.encode(schedules)).hexdigest() == expected
 
 
-def test_hundred_extended_seeds_draw_every_action():
-    scenarios = map(draw_scenario, range(FIRST_EXTENDED_SEED, FIRST_EXTENDED_SEED + 100))
-    expected = set(get_args(Action))
+def test_hundred_new_seeds_draw_every_action_on_one_node():
+    scenarios = map(draw_scenario, range(FIRST_SLOW_SEED, FIRST_SLOW_SEED + 100))
+    expected = set(get_args(Action)) - {*get_args(SiteAction), "rolling_restart"}
     assert {fault.action for scenario in scenarios for fault in scenario.faults} == expected
 
 

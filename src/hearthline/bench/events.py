@@ -51,8 +51,9 @@ class RevealAttempt(_Event, frozen=True):
     size: int = 0
     is_late: bool = False  # its last byte was sent after a status had shown the deadline as past
     late_pool_ms: int | None = None  # the time of that status; an outage may move the deadline
-    stages_ms: dict[str, int] = {}  # this and `trace` are those of a slow `RevealUpload`
+    stages_ms: dict[str, int] = {}  # this and `trace` are those of a slow or refused upload
     trace: list[str] = []
+    first_node: str = ""  # the storage node at which the upload started
 
 
 class ResultRead(_Event, frozen=True):
@@ -189,12 +190,22 @@ class Recomputation(_Event, frozen=True):
 
 
 class FaultInjected(_Event, frozen=True):
-    """A node was killed or paused."""
+    """An action of the scenario began."""
 
     round_number: int
     action: str
     node: str
     injected_pool_ms: int
+    affected_nodes: list[str] = []  # `node`, or all of a site, of a cut or of a rolling restart
+
+
+class NodesReported(_Event, frozen=True):
+    """The nodes that one coordinator reports as faulty, after each change."""
+
+    coordinator: str
+    source: str  # "metrics", or "status" for the status and alerts, which the dashboard shows too
+    time_ms: int
+    texts: dict[str, str]  # the field, message or metric, by node
 
 
 class Failure(_Event, frozen=True):
@@ -261,6 +272,7 @@ Event = (
     | Verification
     | Recomputation
     | FaultInjected
+    | NodesReported
     | Failure
     | LoggedWarning
     | MachineSample

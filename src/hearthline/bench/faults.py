@@ -95,9 +95,10 @@ class FaultInjector:
         await asyncio.sleep(fault.delay_s)
         is_over = self._watcher.has_reached(fault.round_number, Phase.FINAL)
         if name in self._nodes.names and not (is_over and fault.duration_s is None):
-            async with self._nodes.apply_action(fault.action, name, disk_copies.get(name)):
+            async with self._nodes.apply_fault(fault, name, disk_copies.get(name)):
                 now_ms = self._watcher.coordinator.get_pool_time_ms()
-                event = FaultInjected(fault.round_number, fault.action, name, now_ms)
+                names = self._nodes.list_affected_nodes(fault.action, name)
+                event = FaultInjected(fault.round_number, fault.action, name, now_ms, names)
                 self._recorder.record_event(event)
                 await self._wait_for_end(fault)
         self._unfinished_count -= 1

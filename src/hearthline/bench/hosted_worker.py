@@ -137,7 +137,7 @@ class HostedWorker:
         else:
             request = self._upload_across_deadline(reveal, data, timely_byte_count)
         outcome, _ = await self._send_request(opening.round_number, request)
-        is_slow = time.monotonic() - scheduled_s > LOG_TIMEOUT_S
+        is_traced = outcome != ACKNOWLEDGED or time.monotonic() - scheduled_s > LOG_TIMEOUT_S
         self._recorder.record_event(
             RevealAttempt(
                 opening.round_number,
@@ -152,8 +152,9 @@ class HostedWorker:
                 size=len(data),
                 is_late=is_over or submission_plan.is_reveal_late,
                 late_pool_ms=self._late_pool_ms,
-                stages_ms=upload.stages_ms if is_slow else {},
-                trace=upload.trace if is_slow else [],
+                stages_ms=upload.stages_ms if is_traced else {},
+                trace=upload.trace if is_traced else [],
+                first_node=upload.trace[0].split()[1] if upload.trace else "",
             )
         )
 

@@ -1,7 +1,10 @@
 """The nodes of one machine, and the faults that need no privileges."""
 
 import asyncio
+import itertools
+import os
 import shutil
+import signal
 import subprocess
 import tempfile
 from collections import defaultdict
@@ -10,9 +13,12 @@ from contextlib import AbstractAsyncContextManager, asynccontextmanager, suppres
 from pathlib import Path
 
 from hearthline.bench.plan import MachineContext
-from hearthline.bench.scenario import Action
+from hearthline.bench.scenario import Action, Fault
+from hearthline.client.sessions import create_session
+from hearthline.local.health import HEALTHY, check_health
 from hearthline.local.pool import LocalPool
 from hearthline.service.logs import TIMINGS_VARIABLE
+from hearthline.timing import POLL_INTERVAL_S
 
 BLOB_PATTERN = "blobs-v1/*/*"
 
@@ -29,15 +35,27 @@ class MachineNodes(LocalPool):
         # Process and disk faults of one node run one after another; the other faults overlap.
         self._locks: dict[str, asyncio.Lock] = defaultdict(asyncio.Lock)
 
-    def apply_action(
-        self, action: Action, name: str, disk_copy: Path | None = None
+    def apply_fault(
+        self, fault: Fault, name: str, disk_copy: Path | None = None
     ) -> AbstractAsyncContextManager[None]:
-        """Return a context during which `action` applies to node `name`."""
-        if action == "pause":
+        """Return a context during which `fault` applies to node `name`."""
+        if (action := fault.action) == "pause":
             return self._suspend_node(name)
+        if action == "rolling_restart":
+            return self._restart_servers_in_turn(name)
         if action in ("corrupt_blobs", "delete_blobs"):
             return self._damage_blobs(action, name)
         return self._crash_node(action, name, disk_copy)
+
+    def list_affected_nodes(self, action: Action, name: str) -> list[str]:
+        """Return the nodes that `action` makes faulty if its target is node `name`."""
+        return list(self._get_server_urls()) if action == "rolling_restart" else [name]
+
+    async def wait_for_health(self, url: str) -> None:
+        """Wait until the server at `url` is healthy."""
+        async with create_session(self.pool.config.ca_file) as session:
+            while (await check_health(session, [url]))[url] != HEALTHY:
+                await asyncio.sleep(POLL_INTERVAL_S)
 
     async def copy_disk(self, name: str) -> Path:
         """Return a point-in-time copy of the data directory of node `name`, for `old_disk`."""
@@ -71,6 +89,45 @@ class MachineNodes(LocalPool):
             if action != "destroy":
                 self.restart_node(name)
                 self.stopped_names.discard(name)
+
+    def _get_server_urls(self) -> dict[str, str]:
+        config = self.pool.config
+        urls = {node.name: node.url for node in config.coordinators}
+        return urls | {node.name: node.url for node in config.storage}
+
+    @asynccontextmanager
+    async def _restart_servers_in_turn(self, first_name: str) -> AsyncIterator[None]:
+        """Restart the coordinator and the storage node of each index together, as for an upgrade.
+
+        It begins at the index of `first_name`, and repeats until the context closes after a pass.
+        """
+        urls, is_over = self._get_server_urls(), asyncio.Event()
+        count = max(len(self.pool.config.coordinators), len(self.pool.config.storage))
+
+        async def restart_server(name: str) -> None:
+            async with self._locks[name]:
+                if not self.is_running(name):
+                    return
+                self.stopped_names.add(name)
+                os.kill(self.get_pid(name), signal.SIGTERM)
+                while self.is_running(name):
+                    await asyncio.sleep(POLL_INTERVAL_S)
+                self.restart_node(name)
+                self.stopped_names.discard(name)
+            await self.wait_for_health(urls[name])
+
+        async def restart_repeatedly() -> None:
+            for step in itertools.count():
+                if step >= count and is_over.is_set():
+                    return
+                index = (int(first_name.rpartition("-")[2]) + step) % count
+                names = urls.keys() & {f"coordinator-{index}", f"storage-{index}"}
+                await asyncio.gather(*map(restart_server, names), asyncio.sleep(POLL_INTERVAL_S))
+
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(restart_repeatedly())
+            yield
+            is_over.set()
 
     def _kill_paused_node(self, action: Action, name: str) -> None:
         self.kill_node(name)

@@ -9,7 +9,7 @@ import msgspec
 
 from hearthline.bench.addresses import build_config
 from hearthline.bench.plan import PLAN_FILE, REFERENCE_COUNT, RunPlan, assign_machines
-from hearthline.bench.scenario import LEADER, Scenario, is_host_fault
+from hearthline.bench.scenario import LEADER, Scenario
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.workers.behavior import load_behavior
 from hearthline.model.kernels import set_thread_count
@@ -128,8 +128,12 @@ def _check_fault_targets(plan: RunPlan, config: PoolConfig) -> None:
             f"crash_storage_nodes ({scenario.crash_storage_nodes}) exceeds "
             f"storage_nodes ({len(config.storage)})"
         )
-    if any(map(is_host_fault, scenario.faults)) and len(plan.machines) > 1:
-        raise HearthlineError("network, power, disk and clock faults need a run on one machine")
+    has_restarts = any(fault.action == "rolling_restart" for fault in scenario.faults)
+    if (scenario.needs_virtual_hosts or has_restarts) and len(plan.machines) > 1:
+        raise HearthlineError(
+            "sites, rolling_restart and network, power, disk and clock faults need a run on one "
+            "machine"
+        )
     names = {LEADER, *(f"{LEADER}+{rank}" for rank in range(scenario.coordinators))}
     names |= {node.name for node in config.coordinators} | {node.name for node in config.storage}
     names |= {f"reference-{index}" for index in range(REFERENCE_COUNT)}

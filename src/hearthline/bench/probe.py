@@ -7,6 +7,7 @@ from dataclasses import dataclass, field
 import aiohttp
 import msgspec
 
+from hearthline.bench.alert_reader import read_reported_nodes
 from hearthline.bench.delivery import fetch_final_round, record_stages
 from hearthline.bench.events import BalanceRead, FinalRound, HeaderRead, ReadLatency, StatusRead
 from hearthline.bench.history import Recorder, shorten_digest
@@ -42,6 +43,11 @@ async def run_probe(context: MachineContext, probe_index: int) -> None:
             for coordinator in context.pool.config.coordinators
         ]
         reader_tasks = [tasks.create_task(reader.read_repeatedly()) for reader in readers]
+        if context.plan.scenario.record_alerts and probe_index == 0:
+            reader_tasks += [
+                tasks.create_task(read_reported_nodes(context, watcher, coordinator))
+                for coordinator in context.pool.config.coordinators
+            ]
         home = HomeClient(watcher.pool, watcher.coordinator, session)
         models = ModelFollower(home, context.pool.genesis.model)
         for round_number in range(1, context.plan.scenario.rounds + 1):

@@ -6,7 +6,7 @@ from pathlib import Path
 from typing import Annotated, Any, Literal, get_args
 
 import msgspec
-from msgspec import Meta
+from msgspec import UNSET, Meta, UnsetType
 from msgspec.structs import replace
 
 from hearthline.protocol.errors import HearthlineError
@@ -18,6 +18,10 @@ NonNegative = Annotated[int, Meta(ge=0)]
 Seconds = Annotated[float, Meta(ge=0, le=86_400)]
 Anchor = Literal["opened", "commit_deadline", "reveal_deadline", "sealed", "scored", "final"]
 CoordinatorCount = Literal[1, 3, 5]
+SiteAction = Literal["isolate_site", "cut_site", "cut_site_pair"]
+RateAction = Literal[
+    "slow_uplink", "slow_downlink", "slow_to_clients", "throttle_writes", "throttle_reads"
+]
 # These actions need another `launcher`, which gives each node a virtual host.
 HostAction = Literal[
     "isolate",
@@ -35,6 +39,9 @@ HostAction = Literal[
     "failing_disk",
     "replace_host",
     "migrate_storage",
+    "drop_large_packets",
+    RateAction,
+    SiteAction,
 ]
 Action = Literal[
     "kill",
@@ -44,6 +51,7 @@ Action = Literal[
     "destroy",
     "corrupt_blobs",
     "delete_blobs",
+    "rolling_restart",
     HostAction,
 ]
 
@@ -65,8 +73,12 @@ class Fault(_Section, frozen=True, kw_only=True):
     offset_s: float = 0.0
     delay_s: Seconds = 0.0  # real time between naming the target at that offset and the action
     duration_s: Seconds | None = None  # None: until the round is final
+    # Of a `RateAction`. UNSET: a hundredth of `storage_bytes_per_s`.
+    rate_mbit_s: Annotated[float, Meta(ge=0.001, le=100_000)] | UnsetType = UNSET
 
     def __post_init__(self) -> None:
+        if self.rate_mbit_s is not UNSET and self.action not in get_args(RateAction):
+            raise ValueError(f"rate_mbit_s does not apply to action {self.action!r}")
         if self.offset_s < 0 and not self.anchor.endswith("deadline"):
             raise ValueError(f"offset_s ({self.offset_s}) is negative for anchor {self.anchor!r}")
 
@@ -105,6 +117,7 @@ class Scenario(_Section, frozen=True, kw_only=True):
     validators: Positive = 8
     coordinators: CoordinatorCount = 1
     storage_nodes: Annotated[int, Meta(ge=1, le=1000)] | None = None  # None: 1 per machine, or 3
+    sites: Positive = 1  # the coordinators, storage nodes and validators are dealt over them
     rounds: Positive = 3
     seed: NonNegative = 0
     tls: bool = True
@@ -132,8 +145,9 @@ class Scenario(_Section, frozen=True, kw_only=True):
     crash_round: Positive | None = None  # None: the middle round
     faults: tuple[Fault, ...] = ()
     launcher: str = DEFAULT_LAUNCHER  # called with the MachineContext; yields MachineNodes
+    record_alerts: bool = False  # a probe reads each coordinator's alerts and metrics every second
 
-    link_mbit_s: Positive | None = None  # the rate to which each machine is limited from outside
+    link_mbit_s: Positive | None = None  # of each virtual host, or of each machine from outside
     fetch_model_per_key: bool = True  # False: once per load generator
     audit_fraction: Fraction = 1.0  # share of recorded measurements that are recomputed
     stall_timeout_s: Seconds = 1800.0  # longest wait beyond the pool's own deadlines
@@ -152,12 +166,19 @@ class Scenario(_Section, frozen=True, kw_only=True):
             raise ValueError(f"a fault is in round {last_round}, but rounds is {self.rounds}")
         if reserved := self.parameters.keys() & {"reference_workers", "stake_delay_rounds"}:
             raise ValueError(f"parameters.{min(reserved)} is set by the benchmark")
-        if self.launcher == DEFAULT_LAUNCHER and any(map(is_host_fault, self.faults)):
+        if self.sites == 1 and any(fault.action in get_args(SiteAction) for fault in self.faults):
+            raise ValueError("a fault acts on a site, but sites is 1")
+        if self.launcher == DEFAULT_LAUNCHER and self.needs_virtual_hosts:
             raise ValueError(
-                "network, power, disk and clock faults need root, a source checkout and "
+                "sites and network, power, disk and clock faults need root, a source checkout and "
                 'launcher = "devtools.faults.hosts:open_virtual_hosts"'
             )
         self.build_parameters()
+
+    @property
+    def needs_virtual_hosts(self) -> bool:
+        """Whether nodes need network namespaces, disks and clocks of their own."""
+        return self.sites > 1 or any(map(is_host_fault, self.faults))
 
     @property
     def attacker_count(self) -> int:
