@@ -88,7 +88,7 @@ async def compare_runs(pool, supervisor, executor, arguments):
     loop = asyncio.get_running_loop()
     async with connect_operator(pool, timeout_s=120) as connection:
         coordinator = connection.coordinator
-        assets = AssetCache(connection.storage, pool.genesis, pool.public_directory)
+        assets = AssetCache(connection.storage, pool.first_job, pool.public_directory)
         base_directory = await assets.fetch_base_directory()
         tokens = np.array(await assets.fetch_evaluation_tokens())
         status = await coordinator.get_status()

@@ -50,7 +50,7 @@ def measure_command(*arguments):
 
 async def measure_shards(pool, cache_directory):
     async with connect_operator(pool, timeout_s=600) as connection:
-        assets = AssetCache(connection.storage, pool.genesis, cache_directory)
+        assets = AssetCache(connection.storage, pool.first_job, cache_directory)
         segment = pool.genesis.data
         for row_count in (16, 64, 1024):
             indexes = np.random.default_rng(row_count).integers(

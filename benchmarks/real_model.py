@@ -67,7 +67,7 @@ async def wait_for_rounds(pool: PoolDirectory, round_count: int) -> None:
 async def compare_exports(pool: PoolDirectory, directory: Path) -> None:
     """Print the evaluation loss, and how far the exports' logits are from a validator's."""
     async with connect_operator(pool) as connection:
-        assets = AssetCache(connection.storage, pool.genesis, pool.public_directory)
+        assets = AssetCache(connection.storage, pool.first_job, pool.public_directory)
         network = Network(pool.genesis.model, await assets.fetch_base_directory())
         tokens = await assets.fetch_evaluation_tokens()
         initial = await assets.fetch_adapter(pool.genesis.initial_model)

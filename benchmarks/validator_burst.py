@@ -48,7 +48,8 @@ class ScriptedValidatorRound(ValidatorRound):
     def __init__(self, inputs, directory, storage, threads):
         key = inputs.opening.validators[0]
         context = SimpleNamespace(
-            pool=SimpleNamespace(genesis=SimpleNamespace(model=inputs.spec), pool_id=SEED),
+            pool=SimpleNamespace(pool_id=SEED),
+            job=SimpleNamespace(model=inputs.spec),
             signing_key=world.get_signing_key(key),
             directory=directory,
             coordinator=self,

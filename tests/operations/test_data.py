@@ -243,7 +243,7 @@ def test_shard_costs_less_than_twice_its_size(nodes, tmp_path):
     indexes = np.random.default_rng(0).integers(segment.training_sequence_count, size=200)
 
     async def fetch_shard(connection):
-        assets = AssetCache(connection.storage, pool.genesis, tmp_path / "cache")
+        assets = AssetCache(connection.storage, pool.first_job, tmp_path / "cache")
         return await assets.fetch_rows([segment], indexes), connection.storage.byte_count
 
     tokens, byte_count = call_pool(pool, fetch_shard)

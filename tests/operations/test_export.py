@@ -86,7 +86,7 @@ class ServedPool:
             chat_template=chat_template,
             model_options=options,
         )
-        self.info = SimpleNamespace(genesis=self.pool.genesis)
+        self.info = SimpleNamespace(first_job=self.pool.first_job)
         self.coordinator = self.storage = self
         spec, directory = self.pool.genesis.model, self.pool.public_directory
         adapter = np.random.default_rng(0).standard_normal(spec.value_count, np.float32) / 50
@@ -98,6 +98,9 @@ class ServedPool:
 
     async def get_header(self, round_number):
         return SimpleNamespace(model=self.model)
+
+    async def fetch_round_job(self, round_number):
+        return self.pool.first_job
 
     async def download_blob(self, blob, path):
         shutil.copyfile(self.pool.public_directory / blob.digest, path)

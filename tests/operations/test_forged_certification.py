@@ -194,7 +194,7 @@ async def test_sample_is_judged_by_the_sketch_of_the_stored_update(history):
     record, storage = change_value(history[1][FIRST], "body.audits", lambda _: []), AsyncMock()
     values = np.ones(world.SPEC.value_count, np.int16)
     storage.fetch_final_update.return_value = bytes(8) + values.tobytes()
-    verifier = RoundVerifier(Mock(genesis=history[0].genesis), None, storage)
+    verifier = RoundVerifier(Mock(first_job=history[0].machine.job), None, storage)
     with pytest.raises(HearthlineError, match="another sketch than its update"):
         await verifier._check_audit_targets(record)
     sketch = compute_sketch(record.body.challenge.seed, values)

@@ -22,7 +22,7 @@ async def create_ingress(remaining_ms, upload_count):
         parameters=Parameters(storage_bytes_per_s=BYTES_PER_S),
         compute_transfer_s=lambda size: size / BYTES_PER_S,
     )
-    context.genesis.model.value_count = SIZE // 2
+    context.update_size = SIZE
     context.status.reveal_deadline_ms = remaining_ms
     context.coordinator.get_max_pool_time_ms.return_value = 0
     ingress = Ingress(context, Mock())

@@ -32,8 +32,9 @@ def message(simulation):
 def context(simulation, message):
     """A node that has logged the commit of `message`."""
     machine, body = simulation
-    genesis = SimpleNamespace(model=machine.spec)
-    pool = SimpleNamespace(pool_id=machine.pool_id, genesis=genesis, config=body.opening)
+    pool = SimpleNamespace(
+        pool_id=machine.pool_id, genesis=None, first_job=machine.job, config=body.opening
+    )
     context = NodeContext(pool, "storage-0", None, AsyncMock(), None)
     context.opening, context._status = body.opening, SimpleNamespace(phase=Phase.REVEAL)
     context.unrevealed_commits[message.key] = body.updates[0].commit.body

@@ -19,9 +19,8 @@ async def test_first_warmup_precedes_the_first_reveal_window(monkeypatch):
     async def record_warmup(peers, warmups):
         warmed_phases.append(phases[0])
 
-    genesis = SimpleNamespace(model=SPEC)
     context = SimpleNamespace(
-        genesis=genesis, is_member=True, peers=None, wait_for_status=wait_for_status
+        spec=SPEC, is_member=True, peers=None, wait_for_status=wait_for_status
     )
     monkeypatch.setattr(warmup, "run_warmups", record_warmup)
     monkeypatch.setattr(warmup.ConnectionWarmer, "_list_warmups", lambda _: [])

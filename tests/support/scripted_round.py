@@ -38,7 +38,9 @@ class ScriptedRound:
 
     async def prepare_training(self):
         status = await self.connection.coordinator.get_status()
-        assets = AssetCache(self.connection.storage, self.pool.genesis, self.pool.public_directory)
+        assets = AssetCache(
+            self.connection.storage, self.pool.first_job, self.pool.public_directory
+        )
         self.number = status.round_number + 1
         self.round_seed = derive_seed(self.pool.secret, "round", self.number)
         self.opening = await self.predict_opening()

@@ -44,14 +44,14 @@ async def run_round(live_pool, workers):
 
 def declare_false_gains(worker):
     """Return a context in which the honest updates of `worker` fail their row checks."""
-    build_file = worker._builder.build_file
+    build_file = worker._job.builder.build_file
 
     def build_false_file(training_round, update, count, read_rows):
         data = bytes(build_file(training_round, update, count, read_rows))
         gains = np.frombuffer(data[-4 * count :], "<i4") + 10**8
         return data[: -4 * count] + gains.tobytes()
 
-    return patch.object(worker._builder, "build_file", build_false_file)
+    return patch.object(worker._job.builder, "build_file", build_false_file)
 
 
 async def read_output(*arguments):

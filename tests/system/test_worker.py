@@ -161,7 +161,7 @@ async def test_retry_waits_for_the_thread_of_a_cancelled_training(live_pool):
         await live_pool.open_round()
         training_round = await worker.wait_for_round()
         expected, _ = await train_few_sequences(worker, training_round)
-        worker._builder._network.model.register_forward_pre_hook(block_first_pass)
+        worker._job.builder._network.model.register_forward_pre_hook(block_first_pass)
         cancelled = asyncio.create_task(train_few_sequences(worker, training_round))
         await asyncio.to_thread(has_started.wait)
         cancelled.cancel()

@@ -73,6 +73,7 @@ def world(tmp_path_factory):
 async def runner(world, tmp_path):
     threads = ModelThreads(world.network, 1)
     context = SimpleNamespace(coordinator=world, assets=world, threads=threads, directory=tmp_path)
+    context.job = SimpleNamespace(number=1)
     auditor = AuditRunner(context)
     auditor.start_round(replace(world.opening, round_number=ROUND_NUMBER))
     yield auditor, threads

@@ -55,7 +55,7 @@ class StubbedRound(ValidatorRound):
 
     def __init__(self, directory, events):
         context = SimpleNamespace(
-            pool=SimpleNamespace(genesis=SimpleNamespace(model=world.SPEC)),
+            job=SimpleNamespace(model=world.SPEC),
             threads=StubbedThreads(),
             signing_key=None,
             directory=directory,

@@ -125,7 +125,7 @@ async def test_endless_download_of_a_lost_model_blocks_no_other_audit_and_ends(o
         opening, model=number
     )
     context.assets.fetch_adapter, context.assets.build_row_reader = fetch_adapter, Mock()
-    context.threads.run_replay.return_value = "row"
+    context.threads.run_replay.return_value, context.job.number = "row", 1
     auditor, shard = AuditRunner(context), Shard("a" * 64, "a" * 64, 1)
     auditor.start_round(replace(opening, round_number=3))
     blocked = asyncio.create_task(auditor.replay_shard(AuditTask(0, 1, shard)))

@@ -48,7 +48,7 @@ async def test_arrival_computes_only_what_precomputation_did_not(tmp_path, monke
         raise OSError("no space left on device")
 
     context = SimpleNamespace(
-        pool=SimpleNamespace(genesis=SimpleNamespace(model=tiny.spec)),
+        job=SimpleNamespace(model=tiny.spec),
         storage=SimpleNamespace(fetch_blob=fetch_blob),
         assets=SimpleNamespace(fetch_rows=fetch_rows),
         threads=threads,

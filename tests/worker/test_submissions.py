@@ -25,11 +25,11 @@ def test_row_gains_do_not_depend_on_the_default_dtype():
 
 
 async def test_concurrent_call_does_not_replace_the_saved_submission(monkeypatch):
-    for name in ("get_public_key", "UpdateBuilder", "TimeBudget", "sign_submission"):
+    for name in ("get_public_key", "sign_submission"):
         monkeypatch.setattr(api, name, Mock())
     saved = []
     directory = Mock(save_pending=saved.append, load_pending=lambda _: next(iter(saved), None))
-    worker = api.Worker(Mock(), directory, *[Mock(value_count=1)] * 8)
+    worker = api.Worker(Mock(), directory, Mock(), Mock(**{"spec.value_count": 1}), None)
     monkeypatch.setattr(worker, "_deliver_submission", AsyncMock())
     arguments = (Mock(tokens=range(8)), np.zeros(1, np.int16), 8)
     calls = [worker.submit_update(*arguments) for _ in range(2)]

@@ -65,7 +65,7 @@ async def run_generator(context: MachineContext, generator_index: int) -> None:
             index: await stack.enter_async_context(create_session(context.pool.config.ca_file))
             for index in context.plan.get_worker_indexes(generator_index)
         }
-        assets = AssetCache(watcher.storage, genesis, context.cache_directory)
+        assets = AssetCache(watcher.storage, context.pool.first_job, context.cache_directory)
         network = Network(genesis.model, await assets.fetch_base_directory())
         training_set = await assets.fetch_training_set([genesis.data])
         generator = LoadGenerator(
@@ -101,7 +101,7 @@ class LoadGenerator:
         self._plan = plan = context.plan
         self._spec = context.pool.genesis.model
         self._recorder = Recorder(context)
-        self._assets = AssetCache(watcher.storage, context.pool.genesis, context.cache_directory)
+        self._assets = AssetCache(watcher.storage, context.pool.first_job, context.cache_directory)
         self._past_rounds: list[PastRound] = []
         self._previous_adapter: NDArray[np.float32] | None = None
         behaviors = list_behaviors(plan.scenario)

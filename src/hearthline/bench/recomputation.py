@@ -108,7 +108,7 @@ async def _build_scorer(
 ) -> UpdateScorer:
     """Recompute the pooled gradient from the disclosed batches, so that a false one shows."""
     opening, spec = body.opening, context.pool.genesis.model
-    assets = AssetCache(watcher.storage, context.pool.genesis, context.cache_directory)
+    assets = AssetCache(watcher.storage, context.pool.first_job, context.cache_directory)
     base_directory = await assets.fetch_base_directory()
     adapter = await assets.fetch_adapter(opening.model)
     batches = [

@@ -27,6 +27,9 @@ def export_round(
         int | None,
         typer.Option("--round", min=0, help="The round; 0 is the start.  [default: the latest]"),
     ] = None,
+    job_number: Annotated[
+        int | None, typer.Option("--job", min=1, help="The job.  [default: that of the round]")
+    ] = None,
     merged: Annotated[
         bool, typer.Option("--merged", help="Write a whole float32 model that needs no PEFT.")
     ] = False,
@@ -42,6 +45,7 @@ def export_round(
         export_model,
         output_directory=output_directory,
         round_number=round_number,
+        job_number=job_number,
         is_merged=merged,
         cache_directory=cache_directory,
     )
@@ -51,6 +55,7 @@ def export_round(
         return
     print_fields(
         {
+            "Job": result.job_number,
             "Round": result.round_number,
             "Model": result.model_digest,
             "Base model": result.base_model,

@@ -34,7 +34,7 @@ from hearthline.protocol.arithmetic.tensors import (
 )
 from hearthline.protocol.crypto import Digest, compute_digest, hash_tagged
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
-from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, ModelSpec, RowTree
+from hearthline.protocol.genesis import BlobRef, DataSegment, Job, ModelSpec, RowTree
 from hearthline.protocol.placement import COPYSET_SIZE
 from hearthline.protocol.tokens import Tokens
 
@@ -89,7 +89,7 @@ def _is_file_valid(path: Path, blob: BlobRef) -> bool:
 
 
 class AssetCache:
-    """Fetches the base model, tokens and adapters, and checks their digests before use.
+    """Fetches the base model, tokens and adapters of `job`, and checks their digests before use.
 
     With `home`, single rows come through that node.
     """
@@ -97,13 +97,13 @@ class AssetCache:
     def __init__(
         self,
         storage_client: StorageClient,
-        genesis: Genesis,
+        job: Job,
         cache_directory: Path | None = None,
         home: HomeClient | None = None,
     ) -> None:
         self._row_source = home or storage_client
         self._storage = storage_client
-        self._genesis = genesis
+        self._job = job
         self._directory = cache_directory or get_default_cache_directory()
         self._verified_digests: set[Digest] = set()
         self._uncached_digests: set[Digest] = set()  # of training files that could not be stored
@@ -130,7 +130,7 @@ class AssetCache:
 
     async def fetch_base_directory(self) -> Path:
         """Return a Hugging Face directory with the base model and its tokenizer, hashed anew."""
-        spec = self._genesis.model
+        spec = self._job.model
         link_base_directory(spec, self._directory)  # refuses disallowed files before any download
         self._verified_digests -= {blob.digest for blob in spec.base_files.values()}
         await asyncio.gather(*map(self.fetch_file, spec.base_files.values()))
@@ -140,7 +140,7 @@ class AssetCache:
         """Download and map all sequences of `segments`. `fetch_rows` then needs no request."""
         segments = [segment for segment in segments if not segment.is_withdrawn]
         await asyncio.gather(*(self.fetch_file(segment.training) for segment in segments))
-        length = self._genesis.model.sequence_length
+        length = self._job.model.sequence_length
         return TrainingSet(
             [map_training_tokens(self._directory, segment, length) for segment in segments]
         )
@@ -168,7 +168,7 @@ class AssetCache:
         """Return the verified sequences at `indexes` of those `segments` that are not withdrawn."""
         segments = [segment for segment in segments if not segment.is_withdrawn]
         counts = [segment.training_sequence_count for segment in segments]
-        tokens = np.empty((np.size(indexes), self._genesis.model.sequence_length), np.int32)
+        tokens = np.empty((np.size(indexes), self._job.model.sequence_length), np.int32)
         for segment_index, mask, rows in locate_rows(counts, indexes):
             tokens[mask] = await self._fetch_segment_rows(segments[segment_index], rows.tolist())
         return tokens
@@ -186,7 +186,7 @@ class AssetCache:
         return read_rows
 
     async def _fetch_segment_rows(self, segment: DataSegment, indexes: list[int]) -> Tokens:
-        digest, length = segment.training.digest, self._genesis.model.sequence_length
+        digest, length = segment.training.digest, self._job.model.sequence_length
         is_cached = digest not in self._uncached_digests and (self._directory / digest).exists()
         if segment.row_tree is None or is_cached:
             with self._suppress_disk_errors(segment):
@@ -237,7 +237,7 @@ class AssetCache:
         self, segment: DataSegment, tree: RowTree, indexes: list[int]
     ) -> Tokens:
         """Fetch rows with their proof. After a mismatch, try all pairs of the files' holders."""
-        row_count, length = segment.training_sequence_count, self._genesis.model.sequence_length
+        row_count, length = segment.training_sequence_count, self._job.model.sequence_length
         header, _ = build_tokens_header(row_count, length)
         node_indexes, fetch_items = list_proof_nodes(row_count, indexes), self._storage.fetch_items
         holders = [partial(fetch_items, holder_index=index) for index in range(COPYSET_SIZE)]
@@ -252,9 +252,9 @@ class AssetCache:
         raise RefusedError(ErrorCode.UNAVAILABLE, message)
 
     async def fetch_evaluation_tokens(self) -> NDArray[np.int32]:
-        """Return the pool's fixed evaluation batch."""
-        spec = self._genesis.model
-        data = await self._read_file(self._genesis.evaluation_set)
+        """Return the job's fixed evaluation batch."""
+        spec = self._job.model
+        data = await self._read_file(self._job.evaluation_set)
         return decode_tokens(spec.batch_sequence_count, spec.sequence_length, data)
 
     async def fetch_velocity(self, blob: BlobRef | None) -> NDArray[np.int32] | None:
@@ -262,14 +262,14 @@ class AssetCache:
         if blob is None:
             return None
         data = await self._storage.fetch_blob(blob, is_relayed=True)
-        return decode_velocity(self._genesis.model, data)
+        return decode_velocity(self._job.model, data)
 
     async def fetch_adapter(self, blob: BlobRef) -> NDArray[np.float32]:
         """Return the flat adapter in the model file `blob`.
 
         Only the initial model is cached: any other is replaced after one round.
         """
-        spec = self._genesis.model
-        if blob.digest == self._genesis.initial_model.digest:
+        spec = self._job.model
+        if blob.digest == self._job.initial_model.digest:
             return decode_model(spec, await self._read_file(blob))
         return decode_model(spec, await self._storage.fetch_blob(blob, is_relayed=True))

@@ -30,7 +30,7 @@ from hearthline.protocol.committees.tasks import Feed, MeanInputs
 from hearthline.protocol.crypto import Digest, PublicKey, Signed, sign_message
 from hearthline.protocol.entries import CommitEntry, HeartbeatEntry, OperatorEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
-from hearthline.protocol.genesis import DataSegment
+from hearthline.protocol.genesis import DataSegment, Job
 from hearthline.protocol.ledger.accounts import Account, Balance, LedgerEntry
 from hearthline.protocol.ledger.settlements import RecordedSettlement, Settlement, SettlementHistory
 from hearthline.protocol.messages import (
@@ -45,11 +45,13 @@ from hearthline.protocol.messages import (
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import (
     HeldOutBatch,
+    JobProgress,
     RoundChallenge,
     RoundHeader,
     RoundOpening,
     RoundRecord,
     Stake,
+    Status,
     StorageKeys,
     UpdateResult,
 )
@@ -225,6 +227,23 @@ class CoordinatorClient(StatusClient):
         """Return by how much the latest trained rounds exceeded their windows, if there are any."""
         decoder: msgspec.json.Decoder[int | None] = create_decoder(int | None)
         return await self._transport.send_request(Request("/v1/round-overhead"), decoder.decode)
+
+    async def get_job(self, number: int) -> Job:
+        """Return job `number`, unverified."""
+        return await self.send_request(f"/v1/jobs/{number}", Job)
+
+    async def get_named_job(self, source: RoundOpening | Status, known: Job) -> Job:
+        """Return the job that `source` names: `known`, or else one that matches its digest."""
+        if known.digest == source.job_digest:
+            return known
+        if (job := await self.get_job(source.job_number)).digest != source.job_digest:
+            message = f"job {source.job_number} does not have the digest {source.job_digest}"
+            raise RefusedError(ErrorCode.UNAVAILABLE, message)
+        return job
+
+    async def list_job_progress(self) -> list[JobProgress]:
+        """Return the rounds and the data segments of each job."""
+        return await self.send_request("/v1/jobs", list[JobProgress])
 
     async def get_segments(self) -> list[DataSegment]:
         """Return the data segments with which the next round will open."""

@@ -36,7 +36,7 @@ class Coordinator:
         self.archiver = archiver = LogArchiver(pool, name, replica, self.reader, peers)
         self.writer = Writer(name, log, replica, self.reader, peers, archiver.get_max_round_number)
         self.submissions = SubmissionHandler(pool, replica, self.reader, self.writer, archiver)
-        self.held_out = HeldOutStore(pool.held_out_directory, pool.genesis.model, peers)
+        self.held_out = HeldOutStore(pool.held_out_directory, peers)
         self.tokens = TokenTable(pool, replica)
         self.stream_counts: Counter[str] = Counter()  # by key or principal
         self.poll_expiries_s: dict[PublicKey, float] = {}  # of staked keys without a stream

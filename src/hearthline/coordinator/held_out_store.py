@@ -29,18 +29,19 @@ _logger = logging.getLogger(__name__)
 class HeldOutStore:
     """A directory of held-out files, named by digest."""
 
-    def __init__(self, directory: Path, spec: ModelSpec, peers: Peers) -> None:
+    def __init__(self, directory: Path, peers: Peers) -> None:
         self.directory = directory
         self.stall_detector = StallDetector("a read of a held-out file")
-        self._spec = spec
         self._peers = peers
         self._batches = TaskCache[Raw](_CACHED_BATCH_COUNT)
         self._unreadable_digests: set[Digest] = set()
 
-    async def get_batch(self, segment: DataSegment, segment_index: int, batch_index: int) -> Raw:
+    async def get_batch(
+        self, spec: ModelSpec, segment: DataSegment, segment_index: int, batch_index: int
+    ) -> Raw:
         """Return an encoded batch. The caller must have checked that it is disclosed."""
         digest = segment.held_out_digest
-        arguments = (self.directory / digest, self._spec, segment, segment_index, batch_index)
+        arguments = (self.directory / digest, spec, segment, segment_index, batch_index)
 
         async def read_batch() -> Raw:
             try:
@@ -54,7 +55,7 @@ class HeldOutStore:
                 ) from error
             return Raw(msgspec.json.encode(batch))
 
-        return await self._batches.get_value((segment_index, batch_index), read_batch)
+        return await self._batches.get_value((digest, segment_index, batch_index), read_batch)
 
     async def store_file(self, digest: Digest, stream: aiohttp.StreamReader) -> None:
         """Durably store the content of `stream` if it matches `digest`."""

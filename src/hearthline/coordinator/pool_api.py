@@ -37,10 +37,17 @@ from hearthline.protocol.crypto import (
     sign_message,
 )
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import DataSegment
+from hearthline.protocol.genesis import DataSegment, Job
 from hearthline.protocol.messages import CoordinatorUrls
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import Phase, PoolInfo, RoundHeader, Status, WorkerStatement
+from hearthline.protocol.records import (
+    JobProgress,
+    Phase,
+    PoolInfo,
+    RoundHeader,
+    Status,
+    WorkerStatement,
+)
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.service.connections import Priority, find_connection
 from hearthline.service.relay import PUBLICATION_PATH, LongPollQuery, PublicationQuery
@@ -56,6 +63,10 @@ class _PoolQuery(msgspec.Struct):
     nonce: Annotated[
         str, Meta(max_length=64, description="Makes `urls_signature` that of `CurrentUrls`.")
     ] = ""
+
+
+class _JobQuery(msgspec.Struct):
+    job_number: Count
 
 
 class _StatusQuery(LongPollQuery):
@@ -169,6 +180,24 @@ async def _wait_for_status(
         reader.require_available()
         await replica.waiters.wait_for_topic("applied")
     return status
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/jobs", tuple[JobProgress, ...])
+async def list_job_progress(coordinator: Coordinator) -> tuple[JobProgress, ...]:
+    """List the rounds and the data segments of each job, in order."""
+    await coordinator.reader.wait_for_barrier()
+    return coordinator.replica.machine.list_job_progress()
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/jobs/{job_number}", Job)
+async def get_job(coordinator: Coordinator, parameters: _JobQuery) -> Job:
+    """Get a job's base model, initial adapter, evaluation set and known answers."""
+    await coordinator.reader.wait_for_barrier()
+    jobs, number = coordinator.replica.machine.list_jobs(), parameters.job_number
+    if not 1 <= number <= len(jobs):
+        message = f"the pool has jobs 1 to {len(jobs)}, but no job {number}"
+        raise RefusedError(ErrorCode.NOT_FOUND, message)
+    return jobs[number - 1]
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/segments", tuple[DataSegment, ...], is_version_1=True)

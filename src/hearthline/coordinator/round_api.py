@@ -136,8 +136,10 @@ async def get_batch(coordinator: Coordinator, parameters: _BatchQuery) -> Raw:
     description = f"{parameters.purpose} batch {parameters.index}"
     batch_id = await _get_disclosed(coordinator, parameters.round_number, description, select_batch)
     await coordinator.archiver.wait_for_opening(parameters.round_number)
-    segment = coordinator.replica.machine.pool.data[batch_id[0]]
-    return await coordinator.held_out.get_batch(segment, *batch_id)
+    machine = coordinator.replica.machine
+    job = machine.get_round_job(parameters.round_number)
+    segment = machine.list_job_progress()[job.number - 1].data[batch_id[0]]
+    return await coordinator.held_out.get_batch(job.model, segment, *batch_id)
 
 
 @ENDPOINTS.add_endpoint("GET", f"{_ROUND}/summary", RoundSummary, is_immutable=True)

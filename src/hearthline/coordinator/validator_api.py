@@ -69,7 +69,7 @@ async def get_evaluation(coordinator: Coordinator) -> msgspec.Raw:
     while replica.has_unconfirmed_round:
         coordinator.reader.require_available()
         await replica.waiters.wait_for_topic("applied")
-    pool, spec = replica.machine.pool, replica.machine.spec
+    pool, spec = replica.machine.pool, replica.machine.list_jobs()[-1].model
     number, digest = pool.final_round_number, pool.model.digest
 
     async def encode_evaluation() -> msgspec.Raw:
@@ -83,7 +83,7 @@ async def get_evaluation(coordinator: Coordinator) -> msgspec.Raw:
         loss = find_agreed_loss(losses.values(), len(evaluators), tolerance)
         return msgspec.Raw(msgspec.json.encode(Evaluation(number, digest, loss, evaluators)))
 
-    cache_key = ("evaluation", number, int(time.monotonic()))
+    cache_key = ("evaluation", number, digest, int(time.monotonic()))
     return await coordinator.response_cache.get_value(cache_key, encode_evaluation)
 
 

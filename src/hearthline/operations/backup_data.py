@@ -16,8 +16,8 @@ async def fetch_missing_data(
     connection: PoolClients, pool: PoolDirectory, state: PoolState, path: Path
 ) -> list[str]:
     """Download the data of `state` that the backup at `path` lacks; return what no node sent."""
-    genesis, segments = pool.genesis, [item for item in state.data if not item.is_withdrawn]
-    blobs = [genesis.initial_model, genesis.evaluation_set, *genesis.model.base_files.values()]
+    segments = [item for item in state.list_all_segments() if not item.is_withdrawn]
+    blobs = [blob for job in state.list_jobs(pool.genesis) for blob in job.model_blobs]
     blobs += [blob for segment in segments for blob in segment.public_blobs]
     (path / PUBLIC_DIRECTORY).mkdir(exist_ok=True)
     for blob in blobs:
@@ -27,7 +27,7 @@ async def fetch_missing_data(
     urls = {node.name: node.url for node in pool.config.coordinators}
     async with create_session(pool.config.ca_file) as session:
         peers = Peers(urls, pool.operator_token, session)
-        store = HeldOutStore(path / HELD_OUT_DIRECTORY, genesis.model, peers)
+        store = HeldOutStore(path / HELD_OUT_DIRECTORY, peers)
         for digest in (segment.held_out_digest for segment in segments):
             if not (store.directory / digest).exists():
                 await store.fetch_file(digest)

@@ -1,24 +1,22 @@
 """Finds a base model's files and copies them into a pool."""
 
 import json
-import math
 import shutil
 from pathlib import Path
 
 from huggingface_hub import snapshot_download
-from safetensors import SafetensorError, safe_open
 
 from hearthline.client.assets import BASE_FILE_PATTERN
 from hearthline.model.corpus.sources import check_not_pointer
 from hearthline.model.hub import access_hub
 from hearthline.model.library_errors import explain_library_errors
+from hearthline.model.loading import WEIGHT_PATTERN, count_weights
 from hearthline.model.presets import PRESETS, get_preset_directory
 from hearthline.pool.files import create_temporary_file, move_to_store, write_to_store
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 
-_WEIGHT_PATTERN = "model*.safetensors"
-_FILE_PATTERNS = [_WEIGHT_PATTERN, "model.safetensors.index.json", "config.json"]
+_FILE_PATTERNS = [WEIGHT_PATTERN, "model.safetensors.index.json", "config.json"]
 _FILE_PATTERNS += ["generation_config.json", "tokenizer*", "special_tokens_map.json", "vocab.*"]
 _FILE_PATTERNS += ["added_tokens.json", "merges.txt", "chat_template.*", "*.model", "*.tiktoken"]
 _FILE_PATTERNS += ["tekken.json", "*processor_config.json", "adapter_config.json"]
@@ -66,7 +64,7 @@ def store_base_files(
         raise HearthlineError(
             f"{directory} has no config.json; give a whole Hugging Face model, not an adapter"
         )
-    if not any(directory.glob(_WEIGHT_PATTERN)):
+    if not any(directory.glob(WEIGHT_PATTERN)):
         raise HearthlineError(
             f"{directory} has no model.safetensors, and pickled weights are never loaded; "
             "save the model again with save_pretrained"
@@ -102,16 +100,7 @@ def _inline_chat_templates(directory: Path) -> bytes:
 
 
 def count_parameters(directory: Path) -> int:
-    """Return the number of weights in the model `directory`, from the headers of its files."""
-    count = 0
-    for path in directory.glob(_WEIGHT_PATTERN):
+    """Return the number of weights in the model `directory`, which the operator has named."""
+    for path in directory.glob(WEIGHT_PATTERN):
         check_not_pointer(path)
-        try:
-            with safe_open(path, "numpy") as file:
-                names = file.keys()
-                count += sum(math.prod(file.get_slice(name).get_shape()) for name in names)
-        except SafetensorError as error:
-            raise HearthlineError(
-                f"{path} is not a safetensors file ({error}); download the model again"
-            ) from error
-    return count
+    return count_weights(directory)

@@ -15,6 +15,7 @@ from hearthline.client.wire import ARCHIVED_PATH, Accepted
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import OperatorEntry
+from hearthline.protocol.genesis import Job
 from hearthline.protocol.records import Phase, PoolInfo
 from hearthline.timing import BULK_TIMEOUT_S
 
@@ -34,6 +35,11 @@ class PoolClients(NamedTuple):
     async def wait_for_archive(self) -> None:
         """Wait until a restore would keep all that is logged, also by an interrupted command."""
         await self.coordinator.send_request(ARCHIVED_PATH, Accepted)
+
+    async def fetch_round_job(self, round_number: int) -> Job:
+        """Return the job of a round that has opened."""
+        opening = await self.coordinator.get_worker_opening(round_number)
+        return await self.coordinator.get_named_job(opening, self.info.first_job)
 
     async def find_latest_round(self) -> int:
         """Return the number of the latest final round, or 0."""

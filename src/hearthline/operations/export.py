@@ -12,7 +12,8 @@ from hearthline.client.assets import AssetCache
 from hearthline.operations.connection import PoolClients
 from hearthline.pool.files import fill_empty_directory
 from hearthline.protocol.crypto import Digest
-from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import BlobRef, Job, ModelSpec
 
 BASE_SUBDIRECTORY = "base"
 
@@ -20,12 +21,13 @@ _HUB_NAME_PATTERN = re.compile(r".+@[0-9a-f]{40}")
 
 
 class ExportResult(msgspec.Struct, frozen=True):
-    """Which model was written. Round 0 is the initial model."""
+    """Which model was written. Round 0 is the job's initial model."""
 
     round_number: int
     model_digest: Digest
     output_directory: str
     base_model: str | None  # the hub name or directory that an adapter applies to
+    job_number: int = 1
 
 
 async def export_model(
@@ -33,23 +35,23 @@ async def export_model(
     output_directory: Path,
     *,
     round_number: int | None = None,
+    job_number: int | None = None,
     is_merged: bool = False,
     cache_directory: Path | None = None,
 ) -> ExportResult:
     """Write the model of `round_number` (default: the latest) to the new `output_directory`.
 
-    Both forms include the tokenizer. An adapter gets a copy of its base model in `base/`.
+    With `job_number`, the round is one of that job. Both forms include the tokenizer. An adapter
+    gets a copy of its base model in `base/`.
     """
     from hearthline.model.export_settings import complete_settings  # imports torch
 
-    genesis = connection.info.genesis
-    if round_number is None:
-        round_number = await connection.find_latest_round()
-    model = genesis.initial_model
+    job, round_number = await _find_model(connection, job_number, round_number)
+    model = job.initial_model
     if round_number:
         model = (await connection.coordinator.get_header(round_number)).model
-    assets = AssetCache(connection.storage, genesis, cache_directory)
-    spec, base_model = genesis.model, None
+    assets = AssetCache(connection.storage, job, cache_directory)
+    spec, base_model = job.model, None
     with fill_empty_directory(output_directory):
         cached_directory = await assets.fetch_base_directory()
         base_directory = output_directory.absolute() / BASE_SUBDIRECTORY
@@ -64,16 +66,42 @@ async def export_model(
                 shutil.copyfile(path, output_directory / path.name)
         if is_merged:
             with TemporaryDirectory(dir=output_directory) as name:
-                await _write_adapter(connection, model, Path(name), cached_directory)
+                await _write_adapter(connection, spec, model, Path(name), cached_directory)
                 _write_merged_model(cached_directory, Path(name), base_directory, output_directory)
             shutil.rmtree(base_directory)
         else:
             base_model = spec.name if _HUB_NAME_PATTERN.fullmatch(spec.name) else base_directory
             pinned_directory = _pin_base_directory(base_directory, spec)
-            await _write_adapter(connection, model, output_directory, pinned_directory)
+            await _write_adapter(connection, spec, model, output_directory, pinned_directory)
     return ExportResult(
-        round_number, model.digest, str(output_directory), str(base_model) if base_model else None
+        round_number,
+        model.digest,
+        str(output_directory),
+        str(base_model) if base_model else None,
+        job.number,
     )
+
+
+async def _find_model(
+    connection: PoolClients, job_number: int | None, round_number: int | None
+) -> tuple[Job, int]:
+    """Return the job and the round that the arguments select."""
+    if round_number is None:
+        round_number = await connection.find_latest_round()
+        if job_number is not None:
+            await connection.coordinator.get_job(job_number)  # raises unless it exists
+            progress = (await connection.coordinator.list_job_progress())[job_number - 1]
+            if progress.last_round is not None and progress.last_round < round_number:
+                round_number = await connection.find_previous_round(progress.last_round + 1)
+            round_number *= round_number >= progress.first_round
+    if not round_number:
+        job = await connection.coordinator.get_job(job_number) if job_number else None
+        return job or connection.info.first_job, 0
+    await connection.coordinator.get_header(round_number)  # raises unless the round is final
+    job = await connection.fetch_round_job(round_number)
+    if job_number not in (None, job.number):
+        raise HearthlineError(f"round {round_number} belongs to job {job.number}, not {job_number}")
+    return job, round_number
 
 
 def _is_weight_file(name: str) -> bool:
@@ -104,11 +132,11 @@ def _pin_base_directory(base_directory: Path, spec: ModelSpec) -> Path:
 
 
 async def _write_adapter(
-    connection: PoolClients, model: BlobRef, directory: Path, base_directory: Path
+    connection: PoolClients, spec: ModelSpec, model: BlobRef, directory: Path, base_directory: Path
 ) -> None:
     from hearthline.model.multimodal import add_checkpoint_names
 
-    spec, path = connection.info.genesis.model, directory / "adapter_model.safetensors"
+    path = directory / "adapter_model.safetensors"
     await connection.storage.download_blob(model, path)
     # PEFT's own serialization orders target_modules differently in every process.
     config = {

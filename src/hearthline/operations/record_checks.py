@@ -23,7 +23,7 @@ from hearthline.operations.transfer_checks import (
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.committees.penalties import check_penalties
 from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
-from hearthline.protocol.genesis import Genesis, ModelSpec, compute_pool_id, decode_genesis
+from hearthline.protocol.genesis import Genesis, Job, ModelSpec, compute_pool_id, decode_genesis
 from hearthline.protocol.messages import HeaderStatement, compute_commitment
 from hearthline.protocol.records import (
     ExtensionCause,
@@ -97,9 +97,9 @@ class LedgerHistory:
 
 
 def find_stored_problems(
-    genesis_json: bytes, stored: StoredRecord, previous: StoredRecord | None
+    genesis_json: bytes, stored: StoredRecord, previous: StoredRecord | None, job: Job | None = None
 ) -> Iterator[str]:
-    """Check a record under the rules of its own version."""
+    """Check a record under the rules of its own version. Its `job` is job 1 by default."""
     genesis, pool_id = decode_genesis(genesis_json), compute_pool_id(genesis_json)
     record, header, body = stored.view, stored.view.header, stored.view.body
     yield from compare_values("body_digest", header.body_digest, stored.body_digest)
@@ -122,10 +122,14 @@ def find_stored_problems(
     if Standing.UNRECORDED in body.list_standings().values():
         yield "a key has no recorded standing"
         return
-    inherited = _compute_inheritance(genesis_json, previous)
-    yield from _check_inheritance(genesis, record, previous.view if previous else None, inherited)
-    yield from _check_opening(genesis.model, record)
-    yield from _check_slots(genesis.model, body)
+    job = job or genesis.build_first_job()
+    if job.number == (previous.view.header.job_number if previous else 1):
+        inherited = _compute_inheritance(genesis_json, previous)
+    else:
+        inherited = {"reference": job.reference, "schedule": ScheduleState()}
+    yield from _check_inheritance(job, record, previous.view if previous else None, inherited)
+    yield from _check_opening(job.model, record)
+    yield from _check_slots(job.model, body)
     yield from _check_deadlines(record, previous.view if previous else None)
     yield from _check_updates(pool_id, record)
     yield from _check_rewards(record)
@@ -133,7 +137,7 @@ def find_stored_problems(
     yield from _check_step(record)
     yield from find_transfer_problems(body)
     yield from check_penalties(pool_id, record).problems
-    yield from find_evidence_problems(pool_id, genesis.model, record)
+    yield from find_evidence_problems(pool_id, job.model, record)
 
 
 def _compute_inheritance(genesis_json: bytes, previous: StoredRecord | None) -> dict[str, object]:
@@ -155,17 +159,26 @@ def _compute_inheritance(genesis_json: bytes, previous: StoredRecord | None) -> 
 
 
 def _check_inheritance(
-    genesis: Genesis,
+    job: Job,
     record: RoundRecord,
     previous: RoundRecord | None,
     inherited: dict[str, object],
 ) -> Iterator[str]:
-    """Check what the opening takes from the round before."""
+    """Check what the opening takes from the round before, or from the start of its job."""
     header, opening = record.header, record.body.opening
-    model = previous.header.model if previous else genesis.initial_model
+    for result in previous.body.validators if previous else ():
+        if result.is_slashable and result.key in opening.validators:
+            yield f"validator {result.key} is drawn, although it was ejected"
+    yield from compare_values("job_number", header.job_number, job.number)
+    if previous and previous.header.job_number < job.number:
+        previous = None
+    if previous and previous.body.opening.job_digest != job.digest:
+        yield f"its job is neither that of round {previous.header.round_number} nor a later one"
+    model = previous.header.model if previous else job.initial_model
     expected: dict[str, object] = {
         "protocol_version": header.protocol_version,
         "job_number": header.job_number,
+        "job_digest": job.digest,
         "round_number": header.round_number,
         "previous_digest": header.previous_digest,
         "velocity": previous.header.velocity if previous and opening.procedure.momentum else None,
@@ -173,15 +186,12 @@ def _check_inheritance(
     yield from compare_values("the opening's model", opening.model.digest, model.digest)
     for name, value in (expected | inherited).items():
         yield from compare_values(f"the opening's {name}", getattr(opening, name), value)
-    data = previous.body.opening.data if previous else (genesis.data,)
+    data = previous.body.opening.data if previous else (job.data,)
     if len(opening.data) < len(data) or any(
         replace(old, is_withdrawn=new.is_withdrawn, row_tree=old.row_tree or new.row_tree) != new
         for old, new in zip(data, opening.data, strict=False)
     ):
         yield "the opening changes an earlier data segment"
-    for result in previous.body.validators if previous else ():
-        if result.is_slashable and result.key in opening.validators:
-            yield f"validator {result.key} is drawn, although it was ejected"
 
 
 def _check_opening(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:

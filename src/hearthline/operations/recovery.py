@@ -87,8 +87,9 @@ async def _rebuild_round(
     connection: PoolClients, round_number: int, names: list[str]
 ) -> list[RebuiltBlob]:
     record = await connection.coordinator.get_record(round_number)
+    job = await connection.fetch_round_job(round_number)
     try:
-        outputs = await recompute_outputs(connection.storage, connection.info.genesis.model, record)
+        outputs = await recompute_outputs(connection.storage, job.model, record)
     except MissingBlobError as error:
         raise HearthlineError(
             f"cannot rebuild the {' and '.join(names)} of round {round_number}: {error}; "

@@ -258,7 +258,7 @@ async def _calibrate_current_model(
     max_shard_size: int,
     report_line: Callable[[str], None],
 ) -> Configuration:
-    assets = AssetCache(connection.storage, pool.genesis, pool.public_directory)
+    assets = AssetCache(connection.storage, pool.first_job, pool.public_directory)
     spec, segments = pool.genesis.model, await connection.coordinator.get_segments()
     row_count = count_training_sequences(segments)
     sample_size = min(row_count, _SAMPLE_TOKEN_COUNT // spec.sequence_length)

@@ -27,6 +27,7 @@ from hearthline.protocol.committees.penalties import check_penalties
 from hearthline.protocol.committees.sample_checks import list_sample_targets, list_unsigned_facts
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.genesis import Job
 from hearthline.protocol.records import BatchId, PoolInfo, RoundBody, RoundRecord
 
 MAX_PROBLEM_COUNT = 20  # per round
@@ -52,6 +53,7 @@ class VerificationResult(msgspec.Struct, frozen=True):
     deferred_amount: int = 0
     released_amount: int = 0
     skipped_checks: list[str] = []
+    job_number: int = 1
 
 
 class RoundVerifier:
@@ -64,6 +66,7 @@ class RoundVerifier:
         self._genesis = info.genesis
         self._genesis_json = info.genesis_json.encode()
         self._coordinator = coordinator
+        self._jobs = {1: info.first_job}
         self._previous: StoredRecord | None = None
         self._ledger: LedgerHistory | None = None
         self._last_indexes: dict[int, int] = {}  # by segment index: its last used batch
@@ -89,7 +92,10 @@ class RoundVerifier:
         previous = self._previous
         stored = self._previous = await self._fetch_record(round_number)
         record, header = stored.view, stored.view.header
-        found = find_stored_problems(self._genesis_json, stored, previous)
+        job = await self._fetch_job(record.body)
+        if previous and previous.view.header.job_number != job.number:
+            self._last_indexes, self._unread_round = {}, 0
+        found = find_stored_problems(self._genesis_json, stored, previous, job)
         if self._ledger is not None:
             found = itertools.chain(found, self._ledger.add_round(stored))
         problems = await asyncio.to_thread(lambda: list(itertools.islice(found, MAX_PROBLEM_COUNT)))
@@ -132,6 +138,7 @@ class RoundVerifier:
             header.deferred_amount,
             header.released_amount,
             skipped_checks,
+            header.job_number,
         )
 
     def _list_skipped_checks(self, stored: StoredRecord) -> list[str]:
@@ -180,10 +187,17 @@ class RoundVerifier:
                 if not stored.is_authentic(self._connection.info.pool_id, self._genesis, number):
                     raise HearthlineError(f"the pool did not sign the audited round {number}")
                 body = stored.view.body
+            spec = (await self._fetch_job(body)).model
             missing_count += await check_audit_targets(
-                self._connection.storage, self._genesis.model, body, round_targets
+                self._connection.storage, spec, body, round_targets
             )
         return missing_count
+
+    async def _fetch_job(self, body: RoundBody) -> Job:
+        """Return the job of a round. `find_stored_problems` compares it with the round's digest."""
+        if (number := body.opening.job_number) not in self._jobs:
+            self._jobs[number] = await self._coordinator.get_job(number)
+        return self._jobs[number]
 
     async def _fetch_record(self, round_number: int) -> StoredRecord:
         try:
@@ -198,11 +212,11 @@ class RoundVerifier:
             self._ledger = None if previous else LedgerHistory()
             self._last_indexes, self._unread_round = {}, number
 
-    async def _fetch_last_index(self, segment_index: int) -> int:
+    async def _fetch_last_index(self, job_number: int, segment_index: int) -> int:
         """Return the index of the last used batch of a segment, or -1."""
         while segment_index not in self._last_indexes and self._unread_round:
             body = (await self._fetch_record(self._unread_round)).view.body
-            if segment_index >= len(body.opening.data):
+            if body.opening.job_number != job_number or segment_index >= len(body.opening.data):
                 break
             self._last_indexes |= _list_exhausted_segments(body)
             for _, _, (index, batch_index) in reversed(_list_batches(body)):
@@ -216,6 +230,7 @@ class RoundVerifier:
         Only a batch that the record lists as reused need not be fresh.
         """
         requests, number = _list_batches(body), body.opening.round_number
+        job = await self._fetch_job(body)
         batches = await asyncio.gather(
             *(self._coordinator.get_batch(number, purpose, index) for purpose, index, _ in requests)
         )
@@ -223,11 +238,11 @@ class RoundVerifier:
             segment_index, batch_index = batch_id
             is_reused = batch_id in body.reused_batches
             # Fresh batches are used in order.
-            if not is_reused and batch_index <= await self._fetch_last_index(segment_index):
+            if not is_reused and batch_index <= await self._fetch_last_index(job.number, segment_index):
                 raise HearthlineError(f"the {purpose} batch {batch_id} is not fresh")
             if (batch.segment_index, batch.batch_index) != batch_id:
                 raise HearthlineError(f"the disclosed {purpose} batch is not batch {batch_id}")
-            decode_held_out_batch(self._genesis.model, body.opening.data, batch)
+            decode_held_out_batch(job.model, body.opening.data, batch)
             if not is_reused:
                 self._last_indexes[segment_index] = batch_index
         self._last_indexes |= _list_exhausted_segments(body)
@@ -235,13 +250,14 @@ class RoundVerifier:
     async def _check_model(self, stored: StoredRecord) -> None:
         """Raise unless the accepted updates give the bytes of the published model and velocity."""
         storage, record = self._connection.storage, stored.view
+        spec = (await self._fetch_job(record.body)).model
         for name, blob in get_outputs(record.header).items():
             await fetch_recorded_blob(storage, blob, f"the published {name}")
         if stored.frozen:
             pairs, indexes = frozen_checks.list_equality_claims(stored.frozen.body)
-            await check_duplicates(storage, self._genesis.model, record.body, pairs, indexes)
+            await check_duplicates(storage, spec, record.body, pairs, indexes)
         if record.header.accepted_count:
-            await recompute_outputs(storage, self._genesis.model, record)
+            await recompute_outputs(storage, spec, record)
 
 
 def _list_exhausted_segments(body: RoundBody) -> dict[int, int]:

@@ -14,7 +14,7 @@ from hearthline.protocol.crypto import (
     get_public_key,
 )
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import compute_pool_id, decode_genesis
+from hearthline.protocol.genesis import Job, compute_pool_id, decode_genesis
 
 GENESIS_FILE = "genesis.json"
 CONFIG_FILE = "pool.toml"
@@ -59,6 +59,11 @@ class PoolDirectory:
                 f"{genesis_path} is corrupt or has an unsupported format version: {error}"
             ) from error
         self.pool_id = compute_pool_id(self.genesis_json)
+
+    @cached_property
+    def first_job(self) -> Job:
+        """Job 1, without its known answers."""
+        return self.genesis.build_first_job()
 
     @cached_property
     def config(self) -> PoolConfig:

@@ -7,7 +7,14 @@ import msgspec
 
 from hearthline.protocol.committees.entries import MeanEntry, ReportEntry, SchedulerEntry, SumEntry
 from hearthline.protocol.crypto import Count, PublicKey, Signed
-from hearthline.protocol.genesis import BlobRef, Configuration, DataSegment, RowTree, StorageNode
+from hearthline.protocol.genesis import (
+    BlobRef,
+    Configuration,
+    DataSegment,
+    Job,
+    RowTree,
+    StorageNode,
+)
 from hearthline.protocol.log_entry import LogEntry
 from hearthline.protocol.messages import Commit, LeaveRequest, PayoutAddress, Reservation, Reveal
 from hearthline.protocol.parameters import Parameters
@@ -172,12 +179,31 @@ class AddData(LogEntry, frozen=True):
     """Append a data segment. A repeated segment is ignored."""
 
     segment: DataSegment
+    job_number: Count = 1  # refused unless it is the latest job
 
 
 class WithdrawData(LogEntry, frozen=True):
     """Draw no shard or batch from a data segment, from the next round on."""
 
     segment_index: Count
+    job_number: Count = 1  # as in `AddData`
+
+
+class StartJob(LogEntry, frozen=True):
+    """Train `job` with `parameters` from the next round on. Earlier pay is still audited."""
+
+    job: Job
+    parameters: Parameters
+    previous: Parameters  # as in `SetParameters`
+    # One for each segment of the latest job: refused if it has fewer `private_batch_counts`.
+    # The new job may hold out the text of that many batches.
+    min_private_counts: tuple[Count, ...]
+
+
+class AwaitJob(LogEntry, frozen=True):
+    """Start or end a wait for `StartJob`, during which no round uses up held-out batches."""
+
+    is_waiting: bool
 
 
 class RecordSettlement(LogEntry, frozen=True):
@@ -246,6 +272,8 @@ OperatorEntry = (
     | SkipMixedBatches
     | AddData
     | WithdrawData
+    | StartJob
+    | AwaitJob
     | RecordSettlement
     | UpgradeProtocol
     | SetProtocolVersion

@@ -1,4 +1,4 @@
-"""The genesis record: everything about a pool that is fixed when it is created."""
+"""The genesis record and jobs: what is fixed when a pool or one of its jobs is created."""
 
 import math
 from collections.abc import Iterable
@@ -96,6 +96,29 @@ class Configuration(msgspec.Struct, frozen=True, kw_only=True):
     replay_test: ReplayTest  # a known answer that workers and auditors must reproduce
 
 
+class Job(msgspec.Struct, frozen=True, kw_only=True, dict=True):
+    """What a run of consecutive rounds trains. The genesis record defines job 1."""
+
+    number: Count
+    model: ModelSpec
+    initial_model: BlobRef
+    evaluation_set: BlobRef
+    data: DataSegment  # the first segment
+    self_test: tuple[Measurement, ...] = ()
+    replay_test: ReplayTest | None = None  # None until a version 1 pool is upgraded
+    reference: Reference | None = None  # of the first round; None in job 1
+
+    @cached_property
+    def digest(self) -> Digest | None:
+        """The `job_digest` of the job's openings. It is None in job 1, which the pool ID covers."""
+        return hash_tagged("job", self) if self.number > 1 else None
+
+    @property
+    def model_blobs(self) -> tuple[BlobRef, ...]:
+        """The job's public files, other than those of its data segments."""
+        return (self.initial_model, self.evaluation_set, *self.model.base_files.values())
+
+
 class Genesis(msgspec.Struct, frozen=True, kw_only=True):
     """The public, immutable identity of a pool."""
 
@@ -107,6 +130,20 @@ class Genesis(msgspec.Struct, frozen=True, kw_only=True):
     evaluation_set: BlobRef  # one fixed public batch outside the training data; never affects pay
     stakes: dict[PublicKey, Count]  # validators that are drawn from round 1
     configuration: Configuration | None = None  # None in earlier versions
+
+    def build_first_job(
+        self, self_test: tuple[Measurement, ...] = (), replay_test: ReplayTest | None = None
+    ) -> Job:
+        """Return job 1. Its known answers are arguments, since an upgrade can have added them."""
+        return Job(
+            number=1,
+            model=self.model,
+            initial_model=self.initial_model,
+            evaluation_set=self.evaluation_set,
+            data=self.data,
+            self_test=self_test,
+            replay_test=replay_test,
+        )
 
 
 def decode_genesis(genesis_json: bytes) -> Genesis:

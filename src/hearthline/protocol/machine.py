@@ -13,7 +13,7 @@ from hearthline.protocol.committees.records import TreeView
 from hearthline.protocol.committees.tasks import Feed, MeanInputs
 from hearthline.protocol.crypto import PublicKey, Signed, derive_round_seed, derive_seed
 from hearthline.protocol.errors import ErrorCode, Refusal
-from hearthline.protocol.genesis import compute_pool_id, decode_genesis
+from hearthline.protocol.genesis import Job, ModelSpec, compute_pool_id, decode_genesis
 from hearthline.protocol.messages import (
     Commit,
     LeaveRequest,
@@ -28,6 +28,7 @@ from hearthline.protocol.pool_state import PoolState, build_initial_state
 from hearthline.protocol.records import (
     Deadlines,
     DisclosedBatches,
+    JobProgress,
     Phase,
     RoundChallenge,
     RoundOpening,
@@ -71,12 +72,24 @@ class StateMachine:
                 raise ValueError("an earlier genesis record needs a converted `pool` state")
             pool = build_initial_state(genesis, self.pool_id, genesis.configuration)
         self.pool = pool
-        self.spec = genesis.model
+        self._genesis = genesis
         self._secret = secret
         self._finality_cache = FinalityCache()
         self._final_round: Round | None = None  # freeing it at finality would take 50 ms
         self._round: Round | None = None
         self._final_tree_view: TreeView | None = None
+
+    @property
+    def job(self) -> Job:
+        """The job of the open round, else that of the next."""
+        return self.get_round_job(
+            self._round.number if self._round else self.pool.next_round_number
+        )
+
+    @property
+    def spec(self) -> ModelSpec:
+        """The model of `job`."""
+        return self.job.model
 
     @property
     def committees(self) -> Committees | None:
@@ -172,6 +185,18 @@ class StateMachine:
             return round_.submissions.check_reveal(message)
         return round_.committees.check_answer(message)
 
+    def list_jobs(self) -> tuple[Job, ...]:
+        """Return all jobs in order."""
+        return self.pool.list_jobs(self._genesis)
+
+    def get_round_job(self, round_number: int) -> Job:
+        """Return the job of round `round_number`."""
+        return self.list_jobs()[self.pool.find_job_number(round_number) - 1]
+
+    def list_job_progress(self) -> tuple[JobProgress, ...]:
+        """Return the rounds and the data of each job."""
+        return self.pool.list_job_progress(self._count_open_batches())
+
     def get_checkpoint(self) -> bytes | None:
         """Return the serialized state between rounds, or None while a round is open."""
         return None if self._round else msgspec.msgpack.encode(self.pool)
@@ -201,7 +226,10 @@ class StateMachine:
             now_ms=pool.time_ms,
             round_number=round_.number if round_ else pool.final_round_number,
             phase=round_.phase if round_ else Phase.FINAL,
-            model=pool.model,
+            model=round_.opening.model if round_ else pool.model,
+            job_number=(round_.opening if round_ else pool).job_number,
+            job_digest=(round_.opening if round_ else pool).job_digest,
+            next_job_number=pool.job_number,
             draw_deadline_ms=deadlines.draw_deadline_ms,
             commit_deadline_ms=deadlines.commit_deadline_ms,
             send_by_ms=deadlines.send_by_ms,
@@ -245,9 +273,10 @@ class StateMachine:
     def get_storage_keys(self) -> StorageKeys:
         """Return the secrets that storage nodes need in the latest round."""
         number, version = self.pool.next_round_number - 1, self.pool.storage_version
+        job_number = self.pool.find_job_number(number)
         return StorageKeys(
             round_number=number,
-            checksum_seed=derive_round_seed(self._secret, "checksum", self.pool.job_number, number),
+            checksum_seed=derive_round_seed(self._secret, "checksum", job_number, number),
             storage_version=version,
             peer_token=derive_seed(self._secret, "storage-peer", version),
         )
@@ -286,6 +315,11 @@ class StateMachine:
         """Return the storage nodes without a recent heartbeat."""
         return self.pool.storage_health.get_down_nodes(self.parameters.storage_timeout_ms)
 
+    def _count_open_batches(self) -> int:
+        """Return the most batches that the open round can still take from the latest job."""
+        is_latest = self._round and self._round.opening.job_number == self.pool.job_number
+        return self.count_undisclosed_batches() if is_latest else 0
+
     def _can_open_round(self, max_round_number: int | None) -> bool:
         is_archived = max_round_number is None or self.pool.next_round_number <= max_round_number
         return is_archived and self.pool.get_opening_blocker() is None
@@ -293,7 +327,7 @@ class StateMachine:
     def _get_status_key(self) -> tuple[object, ...]:
         pool, round_ = self.pool, self._round
         storage_key = (self.get_down_storage_nodes(), pool.get_slow_storage_nodes())
-        key = (pool.is_paused, pool.storage_version, *storage_key)
+        key = (pool.is_paused, pool.awaits_job, pool.job_number, pool.storage_version, *storage_key)
         if round_ is None:
             return (*key, pool.protocol_version, pool.lost_rounds)
         progress = (round_.next_deadline_ms, round_.phase, round_.committees.mean, round_.recipe)
@@ -359,6 +393,8 @@ class StateMachine:
                 pattern = self.pool.parameters.payout_address_pattern
                 if entry.pattern not in (msgspec.UNSET, pattern):
                     return Refusal(ErrorCode.UNAVAILABLE, "payout_address_pattern has just changed")
+            case entries.StartJob():
+                return self.pool.start_job(entry, self._count_open_batches())
             case entries.AbandonRound():
                 return self._abandon_round(entry)
             case _:

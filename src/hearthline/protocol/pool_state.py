@@ -15,12 +15,13 @@ from hearthline.protocol.genesis import (
     Configuration,
     DataSegment,
     Genesis,
+    Job,
     StorageNode,
     count_training_sequences,
 )
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import Stake
+from hearthline.protocol.records import JobProgress, Stake
 from hearthline.protocol.rounds.established import EstablishedWorkers
 from hearthline.protocol.rounds.fallback import FallbackState
 from hearthline.protocol.rounds.slow_links import SlowLinks
@@ -41,7 +42,8 @@ class PoolState(msgspec.Struct, kw_only=True):
 
     format_version: Literal[3] = 3
     protocol_version: int = PROTOCOL_VERSION  # a lower one opens no round until it is upgraded
-    job_number: int = 1
+    later_jobs: tuple[Job, ...] = ()  # from job 2 on
+    ended_jobs: tuple[JobProgress, ...] = ()  # all but the latest
     time_ms: int = 0
     status_version: int = 0
     final_round_number: int = 0
@@ -52,12 +54,13 @@ class PoolState(msgspec.Struct, kw_only=True):
     velocity: BlobRef | None = None
     parameters: Parameters
     reference: Reference
-    self_test: tuple[Measurement, ...] = ()
+    self_test: tuple[Measurement, ...] = ()  # of job 1, like `replay_test`
     replay_test: ReplayTest | None = None
     schedule: ScheduleState = msgspec.field(default_factory=ScheduleState)
     progress: TrainingProgress = msgspec.field(default_factory=TrainingProgress)
     is_paused: bool = False
     awaits_validators: bool = False  # round 1 waits for their self-tests
+    awaits_job: bool = False
     stakes: dict[PublicKey, Stake]
     deposit_ids: list[str] = []
     deposit_keys: dict[str, PublicKey] = {}  # by deposit ID
@@ -76,6 +79,16 @@ class PoolState(msgspec.Struct, kw_only=True):
     settled_rounds: list[int] = []  # the last round of each recorded settlement
 
     @property
+    def job_number(self) -> int:
+        """The job of the next round."""
+        return len(self.later_jobs) + 1
+
+    @property
+    def job_digest(self) -> Digest | None:
+        """The `Job.digest` of the next round's job."""
+        return self.later_jobs[-1].digest if self.later_jobs else None
+
+    @property
     def batches_per_round(self) -> int:
         """The most held-out batches that a round uses: the gradient's, and one for the step."""
         return self.parameters.scoring.gradient_batch_count + 1
@@ -84,6 +97,60 @@ class PoolState(msgspec.Struct, kw_only=True):
     def remaining_round_count(self) -> int:
         """The number of rounds that the unused held-out batches can serve."""
         return self.batch_usage.count_usable_batches(self.data) // self.batches_per_round
+
+    def find_job_number(self, round_number: int) -> int:
+        """Return the job of round `round_number`."""
+        return 1 + sum((job.last_round or 0) < round_number for job in self.ended_jobs)
+
+    def list_jobs(self, genesis: Genesis) -> tuple[Job, ...]:
+        """Return all jobs in order."""
+        return (genesis.build_first_job(self.self_test, self.replay_test), *self.later_jobs)
+
+    def list_job_progress(self, open_batch_count: int = 0) -> tuple[JobProgress, ...]:
+        """Return each job's progress, if an open round can still take `open_batch_count`."""
+        first_round = (self.ended_jobs[-1].last_round or 0) + 1 if self.ended_jobs else 1
+        counts = tuple(max(0, count - open_batch_count) for count in self.count_unused_batches())
+        return (
+            *self.ended_jobs,
+            JobProgress(self.job_number, first_round, None, self.data, counts),
+        )
+
+    def list_all_segments(self) -> list[DataSegment]:
+        """Return the data segments of all jobs."""
+        return [segment for job in self.list_job_progress() for segment in job.data]
+
+    def start_job(self, entry: entries.StartJob, open_batch_count: int) -> Refusal | None:
+        """Replace what belongs to a job. An open round keeps its opening and its `BatchUsage`."""
+        job, latest = entry.job, self.list_job_progress(open_batch_count)[-1]
+        if self.protocol_version != PROTOCOL_VERSION:
+            return Refusal(ErrorCode.UPGRADE_REQUIRED, "run `hearthline pool upgrade` first")
+        if job.reference is None or job.replay_test is None:
+            return Refusal(ErrorCode.MALFORMED, "a job needs a reference and a replay_test")
+        if job.number != latest.number + 1 or len(entry.min_private_counts) != len(latest.data):
+            return _CONCURRENT_CHANGE
+        if any(map(int.__lt__, latest.private_batch_counts, entry.min_private_counts)):
+            message = "rounds have used held-out text that the job needs; repeat the command"
+            return Refusal(ErrorCode.STALE_SEQUENCE_NUMBER, message)
+        parameters = entries.SetParameters(entry.parameters, previous=entry.previous)
+        if refusal := self._set_parameters(parameters):
+            return refusal
+        self.ended_jobs += (replace(latest, last_round=self.next_round_number - 1),)
+        self.later_jobs += (job,)
+        usage = self.batch_usage
+        self.batch_usage = BatchUsage(dict(usage.used_counts), usage.lost_batch_count)
+        self.data, self.awaits_job = (), False
+        self._add_data(job.data)
+        self.reset_training()
+        return None
+
+    def reset_training(self) -> None:
+        """Set what rounds learn to the start of the latest job, which is not job 1."""
+        job, progress = self.later_jobs[-1], self.progress
+        assert job.reference is not None
+        self.model, self.velocity = job.initial_model, None
+        self.reference, self.schedule = job.reference, ScheduleState()
+        progress.trained_round_count = progress.plateau_round_count = 0
+        progress.loss = progress.plateau_loss = None
 
     def count_unused_batches(self) -> list[int]:
         """Return for each segment how many of its last held-out batches no round has used."""
@@ -135,6 +202,8 @@ class PoolState(msgspec.Struct, kw_only=True):
             return "the operator to run `hearthline pool upgrade`"
         if self.is_paused:
             return "the operator to resume the paused pool"
+        if self.awaits_job:
+            return "`hearthline pool start-job` to finish; `hearthline pool resume` ends the wait"
         if not self.storage_nodes:
             return "a storage node to be registered"
         if self.awaits_validators:
@@ -189,6 +258,10 @@ class PoolState(msgspec.Struct, kw_only=True):
                 return self._confirm_stakes(entry.keys)
             case entries.VetWorkers():
                 self.established.vet_workers(entry.keys)
+            case entries.AwaitJob():
+                self.awaits_job = entry.is_waiting
+            case entries.AddData() | entries.WithdrawData() if entry.job_number != self.job_number:
+                return _CONCURRENT_CHANGE
             case entries.AddData():
                 self._add_data(entry.segment)
             case entries.WithdrawData():
@@ -228,7 +301,7 @@ class PoolState(msgspec.Struct, kw_only=True):
                     f"the pool has protocol version {self.protocol_version}; run "
                     "`hearthline pool upgrade` before resuming it",
                 )
-            self.awaits_validators = False
+            self.awaits_validators = self.awaits_job = False
             if self.progress.plateau_round_count >= self.parameters.plateau_rounds:
                 self.progress.plateau_round_count = 0
         self.is_paused = is_paused

@@ -21,7 +21,14 @@ from hearthline.protocol.crypto import (
     hash_tagged_in_buffer,
     is_signature_valid,
 )
-from hearthline.protocol.genesis import BlobRef, DataSegment, Genesis, StorageNode, decode_genesis
+from hearthline.protocol.genesis import (
+    BlobRef,
+    DataSegment,
+    Genesis,
+    Job,
+    StorageNode,
+    decode_genesis,
+)
 from hearthline.protocol.ledger.refunds import RefundInputs
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.messages import Commit, HeaderStatement, Reveal
@@ -89,7 +96,7 @@ class PoolInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     coordinator_urls: tuple[str, ...]
     urls_signature: Signature  # of `CoordinatorUrls`, by `genesis.pool_key`
     storage_nodes: tuple[StorageNode, ...]
-    self_test: tuple[Measurement, ...]
+    self_test: tuple[Measurement, ...]  # of job 1, like `replay_test`
     replay_test: ReplayTest | None  # None until a version 1 pool is upgraded
     internal_urls: tuple[str, ...] = ()  # the coordinators' ports for storage nodes and validators
 
@@ -97,6 +104,21 @@ class PoolInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     def genesis(self) -> Genesis:
         """The decoded `genesis_json`."""
         return decode_genesis(self.genesis_json.encode())
+
+    @cached_property
+    def first_job(self) -> Job:
+        """The job that the genesis record defines."""
+        return self.genesis.build_first_job(self.self_test, self.replay_test)
+
+
+class JobProgress(msgspec.Struct, frozen=True):
+    """The rounds and the data of one job."""
+
+    number: int
+    first_round: int
+    last_round: int | None  # None in the latest job; below `first_round` if the job had no round
+    data: tuple[DataSegment, ...]
+    private_batch_counts: tuple[int, ...]  # by segment: its last batches, which no round has taken
 
 
 class StorageKeys(msgspec.Struct, frozen=True):
@@ -113,6 +135,7 @@ class RoundOpening(msgspec.Struct, frozen=True, kw_only=True):
 
     protocol_version: int = PROTOCOL_VERSION
     job_number: int = 1
+    job_digest: Digest | None = None  # `Job.digest`
     round_number: int
     previous_digest: Digest  # of the previous round's header; the pool ID for the first round
     model: BlobRef
@@ -176,7 +199,10 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     now_ms: int  # pool time: monotonic, and unrelated to any wall clock
     round_number: int
     phase: Phase
-    model: BlobRef  # the latest final model
+    model: BlobRef  # the latest final model of job `job_number`, or else its initial one
+    job_number: int = 1  # of the open round, or else of the next one
+    job_digest: Digest | None = None
+    next_job_number: int = 1  # of the next round
     draw_deadline_ms: int
     commit_deadline_ms: int
     send_by_ms: int

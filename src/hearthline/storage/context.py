@@ -14,7 +14,7 @@ from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.crypto import PublicKey, Seed, Signed, is_signature_valid
 from hearthline.protocol.entries import StorageEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.messages import Commit, Reveal
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
 from hearthline.protocol.records import Phase, RoundOpening, Status, StorageKeys
@@ -22,6 +22,8 @@ from hearthline.protocol.rounds.submissions import match_reveal
 from hearthline.storage.store import BlobKind, BlobStore, Location
 
 ResultT = TypeVar("ResultT")
+
+RESERVED_MODEL_COUNT = 4  # a disk with less free space than this many models is full
 
 _logger = logging.getLogger(__name__)
 
@@ -47,6 +49,7 @@ class NodeContext:
         self.name = name
         self.pool_id = pool.pool_id
         self.genesis = pool.genesis
+        self.job = pool.first_job  # that of `status`
         self.store = store
         self.coordinator = coordinator
         self.peers = peers
@@ -73,6 +76,16 @@ class NodeContext:
         return self._status
 
     @property
+    def spec(self) -> ModelSpec:
+        """The model of the open round, else that of the next."""
+        return self.job.model
+
+    @property
+    def update_size(self) -> int:
+        """The bytes of an update's values."""
+        return 2 * self.spec.value_count
+
+    @property
     def is_member(self) -> bool:
         """Whether the pool lists this node."""
         return self.name in self.peers.urls
@@ -97,6 +110,10 @@ class NodeContext:
             parameters = self.opened_parameters
             return parameters is not None and 0 < parameters.retention_rounds <= age
         return location.kind < BlobKind.UPDATE and age >= (location.kind > BlobKind.SUM)
+
+    def has_seen_round(self, round_number: int) -> bool:
+        """Return whether round `round_number` has opened, as far as the node knows."""
+        return self._status is not None and self._status.round_number >= round_number
 
     def compute_transfer_s(self, size: int) -> float:
         """Return the time for which `size` bytes occupy the node's link."""
@@ -128,7 +145,7 @@ class NodeContext:
             and self.status.phase is Phase.REVEAL
             and commit.round_number == message.body.round_number == opening.round_number
         ):
-            _, size = build_update_header(self.genesis.model, commit.sequence_count)
+            _, size = build_update_header(self.spec, commit.sequence_count)
             if match_reveal(self.pool_id, opening.model.digest, commit, size, message) is None:
                 return Outcome(None, None)
         return await self.coordinator.check_reveal(message)
@@ -156,7 +173,12 @@ class NodeContext:
             previous = self._status
             status = await self.coordinator.get_status(previous.version if previous else None)
             if previous is None or status.version != previous.version:
+                job = await self.coordinator.get_named_job(status, self.job)
                 await self._prepare_for_status(status, previous)
+                if job is not self.job:
+                    self.job = job
+                    self.means = {status.round_number: status.mean} if status.mean else {}
+                    self.store.disk.reserved_size = RESERVED_MODEL_COUNT * job.initial_model.size
                 self._status = status
                 self._status_changed.notify_all()
 

@@ -52,7 +52,7 @@ class Disk:
         self.partial_files: set[PartialFile] = set()
         self.write_slots = asyncio.Semaphore(_WRITE_SLOT_COUNT)
         self._partial_directory = partial_directory
-        self._reserved_size = reserved_size
+        self.reserved_size = reserved_size
         self._sync_count = 0  # of operations in progress
         self._sync_progress_s = 0.0  # when one last ended, or the first of them started
         self._sync_failure_s = -math.inf
@@ -149,8 +149,8 @@ class Disk:
     def _probe_disk(self) -> None:
         self._partial_directory.mkdir(parents=True, exist_ok=True)
         self.free_size = shutil.disk_usage(self._partial_directory).free
-        if self.free_size < self._reserved_size:
-            message = f"{self.free_size} bytes are free, below the reserve of {self._reserved_size}"
+        if self.free_size < self.reserved_size:
+            message = f"{self.free_size} bytes are free, below the reserve of {self.reserved_size}"
             raise OSError(errno.ENOSPC, message)
         path = self._partial_directory / "probe"
         try:

@@ -68,7 +68,6 @@ class Ingress:
         self._context = context
         self._heartbeats = heartbeats
         heartbeats.read_until_ms = 0
-        self._update_size = 2 * context.genesis.model.value_count
         self._bodies: set[_Body] = set()
         self._latest_bodies: dict[Hashable, _Body] = {}  # of those, by upload
         self._upload_locks = WeakValueDictionary[Hashable, asyncio.Lock]()
@@ -79,7 +78,7 @@ class Ingress:
     def priority_s(self) -> float:
         """The time to the deadline if copies may pause until then, else 0."""
         context, remaining_s = self._context, self.get_remaining_s()
-        transfer_s = context.compute_transfer_s(self._update_size)
+        transfer_s = context.compute_transfer_s(self._context.update_size)
         limit_s = min(_PRIORITY_TRANSFER_COUNT * transfer_s, context.parameters.failover_ms / 1000)
         return remaining_s if 0 < remaining_s < limit_s else 0.0
 
@@ -96,7 +95,7 @@ class Ingress:
         """
         if not (remaining_s := self.priority_s):
             return False
-        size = max(self._update_size, sum(body.remaining_size for body in self._bodies))
+        size = max(self._context.update_size, sum(body.remaining_size for body in self._bodies))
         return _SLOWDOWN_BY_COPIES * self._context.compute_transfer_s(size) > remaining_s
 
     def check_capacity(self, size: int) -> None:
@@ -123,7 +122,7 @@ class Ingress:
             return
         if 2 * self._get_rate() > context.parameters.storage_bytes_per_s:  # else senders are slow
             uncopied_count += len(self._list_outstanding_sizes())
-        if 1000 * context.compute_transfer_s(uncopied_count * self._update_size) > max_backlog_ms:
+        if 1000 * context.compute_transfer_s(uncopied_count * context.update_size) > max_backlog_ms:
             message = f"{uncopied_count} other reveals are waiting for their copies"
             raise RefusedError(ErrorCode.OVERLOADED, message)
 
@@ -137,7 +136,7 @@ class Ingress:
         connection = request.transport and request.transport.get_extra_info("socket")
         if sys.platform == "linux" and connection:
             with contextlib.suppress(OSError):  # the connection is closed
-                for size in (_RECEIVE_BUFFER_FACTOR * self._update_size, 1):
+                for size in (_RECEIVE_BUFFER_FACTOR * self._context.update_size, 1):
                     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, min(size, 2**30))
 
     def record_bytes(self, size: int) -> None:

@@ -59,7 +59,7 @@ class MeanJoiner:
 
     def _list_join_nodes(self, round_number: int) -> list[str]:
         context = self._context
-        return context.peers.rank_join_nodes(context.genesis.model, round_number)[:JOIN_NODE_COUNT]
+        return context.peers.rank_join_nodes(context.spec, round_number)[:JOIN_NODE_COUNT]
 
     async def _follow_inputs(self, round_number: int) -> None:
         """Run until the coordinators refuse, since the round is over."""
@@ -131,7 +131,7 @@ class MeanJoiner:
             await asyncio.sleep(compute_backoff_s(retry_count))
 
     async def _build_mean(self, round_number: int, inputs: MeanInputs) -> BlobRef:
-        context, store, spec = self._context, self._context.store, self._context.genesis.model
+        context, store, spec = self._context, self._context.store, self._context.spec
         paths = [store.get_whole_file(item.blob.digest) for item in inputs.sums]
         means = iterate_mean_blocks(inputs, paths, spec.value_count)
         with store.disk.create_partial_file(0) as file:

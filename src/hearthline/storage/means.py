@@ -89,7 +89,7 @@ class MeanSender:
         return mean
 
     async def _pack_mean(self, mean: BlobRef) -> BlobRef:
-        store, spec = self._context.store, self._context.genesis.model
+        store, spec = self._context.store, self._context.spec
         location = Location(BlobKind.RELAYED, self._context.status.round_number)
         with store.disk.create_partial_file(0) as file:
             parser = VectorParser(

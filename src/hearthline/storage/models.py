@@ -26,7 +26,7 @@ from hearthline.protocol.arithmetic.tensors import (
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import ModelEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.genesis import BlobRef, Job
 from hearthline.protocol.records import (
     ModelBuildInputs,
     Phase,
@@ -85,11 +85,11 @@ class ModelBuilder:
         def is_over(status: Status) -> bool:
             return status.final_round_number >= round_number
 
-        context, retry_count = self._context, 0
+        context, job, retry_count = self._context, self._context.job, 0
         while not is_over(context.status):
             try:
                 times_ms = {"started": context.coordinator.get_pool_time_ms()}
-                blobs = await self._build_from_inputs(round_number, candidate)
+                blobs = await self._build_from_inputs(job, round_number, candidate)
                 times_ms["built"] = context.coordinator.get_pool_time_ms()
                 log_timing(round_number, "candidate", times_ms, step=candidate.step)
                 if delay_s := self._compute_delay_s(round_number):
@@ -105,16 +105,16 @@ class ModelBuilder:
                 await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
 
     async def _build_from_inputs(
-        self, round_number: int, candidate: ModelBuildInputs
+        self, job: Job, round_number: int, candidate: ModelBuildInputs
     ) -> list[BlobRef]:
-        """Return the outputs, or none if the round is final and its model is already here."""
+        """Return the outputs, or none if the round is final and no worker needs them from here."""
         context, inputs = self._context, list(filter(None, (candidate.model, candidate.velocity)))
         for blob in inputs:
             await self._relay.cache_blob(blob)
         async with context.build_lock:
             status = context.status
             is_over = status.final_round_number >= round_number
-            if is_over and context.store.get_path(status.model.digest):
+            if is_over and (context.job is not job or context.store.get_path(status.model.digest)):
                 return []
             context.is_build_awaited = not self._compute_delay_s(round_number)
             try:
@@ -129,7 +129,7 @@ class ModelBuilder:
     def _compute_delay_s(self, round_number: int) -> float:
         """Return 0 for the nodes that derive the mean, and growing delays for the others."""
         context = self._context
-        names = context.peers.rank_join_nodes(context.genesis.model, round_number)
+        names = context.peers.rank_join_nodes(context.spec, round_number)
         rank = [*names, context.name].index(context.name)
         return max(0, rank + 1 - JOIN_NODE_COUNT) * LOG_TIMEOUT_S
 
@@ -144,7 +144,7 @@ class ModelBuilder:
 
     async def _build_outputs(self, round_number: int, candidate: ModelBuildInputs) -> list[BlobRef]:
         """Cache and return the model and, with momentum, the velocity, while the mean arrives."""
-        store, spec, mean = self._context.store, self._context.genesis.model, candidate.mean
+        store, spec, mean = self._context.store, self._context.spec, candidate.mean
 
         def read_blocks(blob: BlobRef, dtype: str) -> Iterator[NDArray[Any]]:
             path = store.get_whole_file(blob.digest)

@@ -38,7 +38,7 @@ from hearthline.service.relay import LongPollQuery
 from hearthline.storage import timing
 from hearthline.storage.archive import Archiver
 from hearthline.storage.candidates import CandidateCollector
-from hearthline.storage.context import NodeContext
+from hearthline.storage.context import RESERVED_MODEL_COUNT, NodeContext
 from hearthline.storage.former_processes import merge_former_stores
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.home import HomeService
@@ -67,7 +67,6 @@ from hearthline.storage.warmup import ConnectionWarmer
 
 MessageT = TypeVar("MessageT")
 
-RESERVED_MODEL_COUNT = 4  # a disk with less free space than this many models is full
 MAX_RECORD_SEARCHES = 32
 
 

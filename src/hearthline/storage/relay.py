@@ -1,6 +1,6 @@
 """Spreads the blobs that every client needs over all nodes, through a tree.
 
-A node forwards a blob while it receives it. It relays only what the status or the genesis record
+A node forwards a blob while it receives it. It relays only what the status or its job
 names, so no request can make it transfer anything that it would not keep.
 """
 
@@ -49,27 +49,23 @@ class BlobRelay:
     """Pulls each blob once, however many requests need it."""
 
     def __init__(self, context: NodeContext) -> None:
-        genesis = context.genesis
         self._context = context
-        self._genesis_blobs = [
-            genesis.initial_model,
-            genesis.evaluation_set,
-            *genesis.model.base_files.values(),
-        ]
-        self._mean_size = build_mean_header(genesis.model)[1]
-        self._new_blob_sizes = (self._mean_size, genesis.initial_model.size)
         self._pulls: dict[Digest, tuple[_Pull, asyncio.Task[None]]] = {}
+
+    @property
+    def _mean_size(self) -> int:
+        return build_mean_header(self._context.spec)[1]
 
     async def find_blob(self, digest: Digest, claimed_size: int) -> BlobRef | None:
         """Return the blob `digest` if this node relays it."""
         context = self._context
 
         def find_in_status(status: Status) -> BlobRef | None:
-            blobs = (*self._list_round_blobs(status), *self._genesis_blobs)
+            blobs = (*self._list_round_blobs(status), *context.job.model_blobs)
             return next((blob for blob in blobs if blob.digest == digest), None)
 
         is_round_ending = context.status.phase not in (Phase.COMMIT, Phase.FINAL)
-        if is_round_ending and claimed_size in self._new_blob_sizes:
+        if is_round_ending and claimed_size in (self._mean_size, context.job.initial_model.size):
             await context.wait_for_status(find_in_status, timing.STATUS_LAG_S)
         return find_in_status(context.status)
 

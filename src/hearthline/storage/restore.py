@@ -136,9 +136,11 @@ class Handover:
 
 
 async def _list_public_blobs(context: NodeContext) -> list[BlobRef]:
-    genesis, segments = context.genesis, await context.coordinator.get_segments()
-    blobs = [genesis.initial_model, genesis.evaluation_set, *genesis.model.base_files.values()]
-    return blobs + [blob for segment in segments for blob in segment.public_blobs]
+    blobs: list[BlobRef] = []
+    for progress in await context.coordinator.list_job_progress():
+        blobs += (await context.coordinator.get_job(progress.number)).model_blobs
+        blobs += (blob for segment in progress.data for blob in segment.public_blobs)
+    return blobs
 
 
 async def _list_references(

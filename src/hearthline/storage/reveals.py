@@ -57,7 +57,6 @@ class RevealReceiver:
         self._heartbeats = heartbeats
         self._arrivals_ms = heartbeats.planner.reveal_arrivals_ms
         self._ingress = ingress
-        self._update_size = 2 * context.genesis.model.value_count
         self._uncopied_count = 0
         self._unchecked_limit = UncheckedLimit(context.store.disk, MAX_UNCHECKED_UPLOADS)
         self._request_limit = ConcurrencyLimit(MAX_REQUESTS_PER_REVEAL, "requests per reveal")
@@ -113,11 +112,15 @@ class RevealReceiver:
                 if max_backlog_ms is not None:
                     self._ingress.check_backlog(self._uncopied_count, max_backlog_ms)
                 precheck = context.start_task(self._check_reveal(message))
+                knows_job = context.has_seen_round(key[0])
                 try:
                     await self._receive_upload(request, message, offset, precheck)
                 except RefusedError as error:
                     if receipt := await self._resolve_precheck(request, key, precheck, error):
                         return receipt
+                    if error.code is ErrorCode.MALFORMED and not knows_job:
+                        text = f"the node has not seen round {key[0]}, whose job may be new"
+                        raise RefusedError(ErrorCode.UNAVAILABLE, text) from error
                     raise
             upload, task = self._complete[key]
             if upload.message.body != message.body:
@@ -286,7 +289,7 @@ class RevealReceiver:
                 upload.report_copy_error(error)
                 return ()
 
-        slot_count = round(timing.COPY_BACKLOG_S / context.compute_transfer_s(self._update_size))
+        slot_count = round(timing.COPY_BACKLOG_S / context.compute_transfer_s(context.update_size))
         slot_count = min(max(2, slot_count), MAX_CONCURRENT_COPIES)
         self._uncopied_count += 1
         try:
@@ -304,7 +307,7 @@ class RevealReceiver:
     ) -> tuple[UpdateDescription, BlobRef | None]:
         """Return the description of `upload`, and its stored preview if the pool has previews."""
         context, store = self._context, self._context.store
-        if not has_previews(context.parameters, context.genesis.model.value_count):
+        if not has_previews(context.parameters, context.spec.value_count):
             return await upload.describe_file(seeds, None), None
         location = Location(BlobKind.SUM, upload.message.body.round_number)
         with store.disk.create_partial_file(0) as file:

@@ -135,7 +135,7 @@ class SumReceiver:
             context.store.disk.create_partial_file(0) as file,
         ):
             probe = context.start_task(probe_write_quorum(context))
-            writer = SumWriter(context.genesis.model, seeds.checksum, claim, file)
+            writer = SumWriter(context.spec, seeds.checksum, claim, file)
             async with contextlib.aclosing(
                 self._transfers.read_chunks(request, claim.size)
             ) as chunks:
@@ -149,7 +149,7 @@ class SumReceiver:
             times_ms["stored"] = context.coordinator.get_pool_time_ms()
             outcome = await wait_for_coordinator(context.append_entry(entry))
         times_ms["logged"] = context.coordinator.get_pool_time_ms()
-        is_range = claim.value_count < context.genesis.model.value_count
+        is_range = claim.value_count < context.spec.value_count
         description = f"upload of a {'range' if is_range else 'leaf'} sum"
         log_timing(claim.round_number, description, times_ms, task_id=claim.task_id)
         outcome.raise_refusal()

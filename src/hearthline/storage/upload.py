@@ -37,7 +37,7 @@ class Upload:
     """The received prefix of one update."""
 
     def __init__(self, context: NodeContext, message: Signed[Reveal]) -> None:
-        spec, size = context.genesis.model, message.body.size
+        spec, size = context.spec, message.body.size
         if (header := find_update_header(spec, size)) is None:
             raise RefusedError(ErrorCode.MALFORMED, f"no update of this pool has {size} bytes")
         self.message = message

@@ -33,8 +33,12 @@ class ConnectionWarmer:
         self._context = context
         self._replicator = replicator
         self._sender = sender
-        self._mean_size = build_mean_header(context.genesis.model)[1]  # about that of an update
         self._sent_sizes: WeakKeyDictionary[object, int] = WeakKeyDictionary()
+
+    @property
+    def _mean_size(self) -> int:
+        """About the size of an update."""
+        return build_mean_header(self._context.spec)[1]
 
     async def answer_request(self, request: web.Request) -> web.StreamResponse:
         """Discard the body, and send `size` zeros unless the connection has already had as many."""

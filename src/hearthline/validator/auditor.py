@@ -25,6 +25,7 @@ from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.shards import Shard, compute_shard_indexes
 from hearthline.validator.checkpoints import CheckpointStore, list_part_ends
 from hearthline.validator.context import ValidatorContext
+from hearthline.validator.jobs import EarlierJobs, ReplayModel
 from hearthline.validator.replay_lock import Rank, ReplayLock, ReplayPriority
 
 MAX_KEPT_REPLAY_COUNT = 64  # for audits whose report missed the end of a round
@@ -37,6 +38,7 @@ class ReplayInputs(NamedTuple):
     shard: Shard
     tokens: NDArray[np.int32]
     adapter: NDArray[np.float32]
+    model: ReplayModel
 
 
 def _has_failed(task: asyncio.Task[Any]) -> bool:
@@ -64,6 +66,7 @@ class AuditRunner:
     def __init__(self, context: ValidatorContext, *, is_exact: bool = True) -> None:
         self._is_exact = is_exact  # whether this machine reproduced the known answer bit for bit
         self._context = context
+        self._earlier_jobs = EarlierJobs()
         self._replays: OrderedDict[tuple[int, Shard], asyncio.Task[Row]] = OrderedDict()
         self._announced: dict[Seed, tuple[Shard, asyncio.Task[TrainedUpdate]]] = {}  # by shard seed
         self._checkpoints: CheckpointStore | None = None  # of the announced replays
@@ -83,6 +86,8 @@ class AuditRunner:
             unfinished = [replay for replay in self._replays.values() if not replay.done()]
             self._overdue_replays = [] if self._has_finished_audit else unfinished[:1]
             self._has_finished_audit = False
+            if self._earlier_jobs.start_round(has_replays=bool(unfinished)):
+                self._trainers.clear()  # one may hold a freed model
             self._round_number = opening.round_number
             self._budget = asyncio.Semaphore(opening.parameters.replays_per_validator)
             for number in self._adapters.keys() - self._audited_rounds:
@@ -126,6 +131,7 @@ class AuditRunner:
         tasks += (training for _, training in self._announced.values())
         for task in tasks:
             task.cancel()
+        self._earlier_jobs.close()
         await asyncio.gather(*tasks, return_exceptions=True)
         self._drop_announcements()
 
@@ -135,19 +141,23 @@ class AuditRunner:
 
     async def fetch_inputs(self, round_number: int, shard: Shard) -> ReplayInputs:
         """Download the inputs of a replay. The model's download outlasts a cancellation."""
-        coordinator, assets = self._context.coordinator, self._context.assets
+        context = self._context
         self._audited_rounds.add(round_number)
-        opening = await coordinator.get_worker_opening(round_number)
+        opening = await context.coordinator.get_worker_opening(round_number)
+        model = ReplayModel(context.assets, None, self._is_exact)
+        if opening.job_number != context.job.number:
+            model = await self._earlier_jobs.fetch_model(context.loader, context.threads, opening)
+        assets = model.assets
         indexes = compute_shard_indexes(shard, count_training_sequences(opening.data))
         tokens = await assets.fetch_rows(opening.data, indexes)
         if round_number not in self._adapters or _has_failed(self._adapters[round_number]):
             self._adapters[round_number] = asyncio.create_task(assets.fetch_adapter(opening.model))
         adapter = await asyncio.shield(self._adapters[round_number])
-        return ReplayInputs(opening, shard, tokens, adapter)
+        return ReplayInputs(opening, shard, tokens, adapter, model)
 
     async def train_shard(self, inputs: ReplayInputs, rank: Rank) -> TrainedUpdate:
         """Train with the model and procedure of the shard's round. `rank` holds the lock."""
-        opening, shard, tokens, _ = inputs
+        opening, shard, tokens, _, model = inputs
         threads, trainer = self._context.threads, await self._get_trainer(inputs)
         store = self._checkpoints if opening.round_number == self._round_number else None
         checkpoint = await store.find_checkpoint(shard) if store else None
@@ -166,8 +176,11 @@ class AuditRunner:
 
         def finish_training(_: Network) -> TrainedUpdate:
             assert checkpoint is not None
+            if model.network is not None:
+                threads.earlier_job_token_count += model.network.token_count
+                model.network.token_count = 0
             update, tolerance = trainer.build_update(checkpoint), opening.parameters.audit_tolerance
-            if not (self._is_exact or trainer.is_result_stable(tokens, update, tolerance)):
+            if not (model.is_exact or trainer.is_result_stable(tokens, update, tolerance)):
                 message = f"this machine's rounding errors exceed audit_tolerance ({tolerance})"
                 raise RefusedError(ErrorCode.UNAVAILABLE, message)
             return update
@@ -217,9 +230,11 @@ class AuditRunner:
                 del self._trainers[unused]
                 if unused in self._adapters and self._adapters[unused].done():
                     cancel_task(self._adapters.pop(unused))
-            read_rows = self._context.assets.build_row_reader(opening.data)
+            read_rows = inputs.model.assets.build_row_reader(opening.data)
             self._trainers[number] = await self._context.threads.run_replay(
-                lambda network: Trainer(network, opening, adapter, read_rows)
+                lambda network: Trainer(
+                    inputs.model.network or network, opening, adapter, read_rows
+                )
             )
         return self._trainers[number]
 

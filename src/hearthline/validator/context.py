@@ -1,4 +1,4 @@
-"""What a validator keeps from round to round."""
+"""What a validator keeps from round to round of one job."""
 
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -9,7 +9,9 @@ from hearthline.client.assets import AssetCache
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Digest, PublicKey
+from hearthline.protocol.genesis import Job
 from hearthline.protocol.records import PoolInfo
+from hearthline.validator.jobs import JobLoader
 from hearthline.validator.threads import ModelThreads
 
 
@@ -18,6 +20,7 @@ class ValidatorContext:
     """A validator's identity, clients and model."""
 
     pool: PoolInfo
+    job: Job
     signing_key: SigningKey
     key: PublicKey
     directory: Path
@@ -25,4 +28,5 @@ class ValidatorContext:
     storage: StorageClient
     assets: AssetCache
     threads: ModelThreads
+    loader: JobLoader
     model_losses: dict[Digest, int] = field(default_factory=dict)  # on the evaluation set

@@ -56,7 +56,8 @@ async def evaluate_models(context: ValidatorContext, sender: HeartbeatSender) ->
         if sender.loss is not None and sender.loss.model_digest != status.model.digest:
             sender.loss = None
         try:
-            if status.phase in (Phase.COMMIT, Phase.FINAL):
+            is_same_job = status.job_digest == context.job.digest
+            if is_same_job and status.phase in (Phase.COMMIT, Phase.FINAL):
                 sender.loss = await _evaluate_model(context, status)
                 handled_number = status.final_round_number
         except (HearthlineError, OSError) as error:

@@ -168,7 +168,7 @@ class Measurer:
         async def compute_preview() -> bytes:
             seed = (await context.coordinator.get_challenge(self._opening.round_number)).seed
             data = await self._downloads.fetch_blob(update.blob)
-            arrays = decode_update(context.pool.genesis.model, update.shard.sequence_count, data)
+            arrays = decode_update(context.job.model, update.shard.sequence_count, data)
             return await asyncio.to_thread(b"".join, encode_preview(seed, *arrays))
 
         return await self._downloads.fetch_update(

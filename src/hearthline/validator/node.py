@@ -7,18 +7,19 @@ import logging
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from hearthline.client.assets import AssetCache
 from hearthline.client.authentication import fetch_authentic_pool, wait_for_pool
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import cancel_task
 from hearthline.client.storage import StorageClient
 from hearthline.model.kernels import set_thread_count
+from hearthline.model.loading import explain_job_errors
 from hearthline.model.memory import keep_freed_memory
 from hearthline.model.network import Network
 from hearthline.pool.files import lock_directory
 from hearthline.pool.keys import load_or_create_key, pin_pool_id
 from hearthline.protocol.crypto import Digest, get_public_key
 from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.protocol.genesis import Job
 from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status
 from hearthline.service import METRICS_REGISTRY, create_application, serve_application
 from hearthline.service.connections import raise_open_file_limit
@@ -26,6 +27,7 @@ from hearthline.timing import MAX_RETRY_DELAY_S
 from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.heartbeats import HeartbeatSender, evaluate_models
+from hearthline.validator.jobs import JobLoader
 from hearthline.validator.preflight import run_preflight
 from hearthline.validator.round import ValidatorRound
 from hearthline.validator.threads import ModelThreads
@@ -70,31 +72,60 @@ async def run_validator(
         stack.callback(follower.task.cancel)
         sender = HeartbeatSender(coordinator, signing_key, pool.pool_id)
         stack.callback(cancel_task, asyncio.create_task(sender.send_heartbeats()))
-        assets = AssetCache(storage, pool.genesis, cache_directory)
-        base_directory = await assets.fetch_base_directory()
-        set_thread_count(thread_count)
-        create_network = functools.partial(
-            network_class, pool.genesis.model, base_directory, device=device
-        )
-        network = await asyncio.to_thread(create_network)  # the heartbeats continue meanwhile
-        threads = ModelThreads(network, thread_count, create_network, assets.fetch_base_directory)
-        stack.callback(threads.close)
-        context = ValidatorContext(
-            pool, signing_key, key, directory, coordinator, storage, assets, threads
-        )
-        is_exact = await run_preflight(context)
-        follower.threads = threads  # any earlier, and a sealed round would pause the replay test
-        sender.is_starting = False
-        stack.callback(cancel_task, asyncio.create_task(evaluate_models(context, sender)))
+        loader = JobLoader(pool, coordinator, storage, cache_directory, network_class, device)
         application = create_application("validator")
-        recorder = UsageRecorder(context, application[METRICS_REGISTRY])
-        if listen is not None:
-            await stack.enter_async_context(serve_application(application, listen, None))
-        auditor = AuditRunner(context, is_exact=is_exact)
-        stack.push_async_callback(auditor.close)
-        await _serve_rounds(
-            context, follower, recorder, functools.partial(round_class, context, auditor)
-        )
+        recorder = UsageRecorder(application[METRICS_REGISTRY])
+        set_thread_count(thread_count)
+
+        async def serve_job(job: Job) -> None:
+            nonlocal listen
+            async with contextlib.AsyncExitStack() as job_stack:
+                sender.is_starting, sender.loss = True, None
+                with explain_job_errors(job):
+                    assets, network, create_network = await loader.load_model(job)
+                    threads = ModelThreads(
+                        network, thread_count, create_network, assets.fetch_base_directory
+                    )
+                    job_stack.callback(threads.close)
+                    context = ValidatorContext(
+                        pool,
+                        job,
+                        signing_key,
+                        key,
+                        directory,
+                        coordinator,
+                        storage,
+                        assets,
+                        threads,
+                        loader,
+                    )
+                    is_exact = await run_preflight(context)
+                follower.set_threads(threads)  # any earlier, a sealed round would pause the test
+                job_stack.callback(follower.set_threads, None)
+                sender.is_starting = False
+                job_stack.callback(
+                    cancel_task, asyncio.create_task(evaluate_models(context, sender))
+                )
+                if listen is not None:
+                    await stack.enter_async_context(serve_application(application, listen, None))
+                    listen = None
+                auditor = AuditRunner(context, is_exact=is_exact)
+                job_stack.push_async_callback(auditor.close)
+                await _serve_rounds(
+                    context, follower, recorder, functools.partial(round_class, context, auditor)
+                )
+
+        while True:
+            await serve_job(await _wait_for_job(loader, follower))
+
+
+async def _wait_for_job(loader: JobLoader, follower: "_StatusFollower") -> Job:
+    while True:
+        try:
+            return await loader.fetch_job(follower.status)
+        except RefusedError as error:  # a restore may have lost it
+            _logger.warning("cannot read job %d: %s", follower.status.job_number, error)
+            await asyncio.sleep(MAX_RETRY_DELAY_S)
 
 
 async def _wait_for_upgrade(coordinator: CoordinatorClient, pool_id: Digest) -> PoolInfo:
@@ -111,36 +142,42 @@ class _StatusFollower:
     def __init__(
         self, coordinator: CoordinatorClient, storage: StorageClient, status: Status
     ) -> None:
-        self.threads: ModelThreads | None = None
+        self._threads: ModelThreads | None = None
         self.task = asyncio.create_task(self._follow_status(coordinator, storage))
         self.task.add_done_callback(lambda _: self._changed.set())
-        self._status = status
+        self.status = status
         self._changed = asyncio.Event()
         self._are_replays_paused = False
 
-    async def wait_for_open_round(self, after_round_number: int) -> int:
-        while self._status.round_number <= after_round_number or self._status.phase is Phase.FINAL:
+    def set_threads(self, threads: ModelThreads | None) -> None:
+        self._threads, self._are_replays_paused = threads, False
+
+    async def wait_for_open_round(self, job: Job, after_round_number: int) -> int | None:
+        """Return the number of the next open round of `job`, or None once the job has ended."""
+        while (status := self.status).job_digest == job.digest:
+            if status.round_number > after_round_number and status.phase is not Phase.FINAL:
+                return status.round_number
             if self.task.done():
                 self.task.result()  # raises, for example if the pool has been upgraded
             self._changed.clear()
             await self._changed.wait()
-        return self._status.round_number
+        return None
 
     async def _follow_status(self, coordinator: CoordinatorClient, storage: StorageClient) -> None:
         while True:
             try:
-                self._status = await coordinator.get_status(self._status.version)
-                await storage.follow_status(self._status, coordinator)
-                if self._status.phase in (Phase.COMMIT, Phase.FINAL):  # off the critical path
+                self.status = await coordinator.get_status(self.status.version)
+                await storage.follow_status(self.status, coordinator)
+                if self.status.phase in (Phase.COMMIT, Phase.FINAL):  # off the critical path
                     await coordinator.refresh_pool()
             except RefusedError as error:
                 _logger.warning("cannot read the pool's status: %s", error)
                 await asyncio.sleep(MAX_RETRY_DELAY_S)
             self._changed.set()
             # Sums and transfers need the processor even while the model is idle.
-            is_merging = self._status.phase is Phase.MERGE
-            if self.threads is not None:
-                self.threads.change_pause_count(is_merging - self._are_replays_paused)
+            is_merging = self.status.phase is Phase.MERGE
+            if self._threads is not None:
+                self._threads.change_pause_count(is_merging - self._are_replays_paused)
                 self._are_replays_paused = is_merging
 
 
@@ -150,14 +187,14 @@ async def _serve_rounds(
     recorder: UsageRecorder,
     create_round: Callable[[RoundOpening], ValidatorRound],
 ) -> None:
+    """Return when the job of `context` has ended."""
     served_number = 0
-    while True:
-        number = await follower.wait_for_open_round(served_number)
+    while number := await follower.wait_for_open_round(context.job, served_number):
         try:
             opening = await context.coordinator.get_opening(number)
             context.storage.set_declared_rate(opening.parameters, len(opening.validators))
             if context.key in opening.validators:
-                with recorder.record_round(number):
+                with recorder.record_round(context, number):
                     await create_round(opening).run_until_final()
                 _logger.info("served round %d", number)
             else:

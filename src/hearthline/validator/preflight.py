@@ -17,18 +17,18 @@ _logger = logging.getLogger(__name__)
 async def run_preflight(context: ValidatorContext) -> bool:
     """Raise HearthlineError on wrong numerics, which risk stake; log slowness, which costs pay.
 
-    Return whether this machine reproduces the pool's replay test exactly.
+    Return whether this machine reproduces the job's replay test exactly.
     """
-    genesis, executors = context.pool.genesis, context.threads.executors
+    job, executors = context.job, context.threads.executors
     parameters = await context.coordinator.get_parameters()
     warn_about_missing_address(await context.coordinator.get_account(context.key))
-    adapter = await context.assets.fetch_adapter(genesis.initial_model)
+    adapter = await context.assets.fetch_adapter(job.initial_model)
     tokens = await context.assets.fetch_evaluation_tokens()
-    arguments = (adapter, tokens, context.pool.self_test)
+    arguments = (adapter, tokens, job.self_test)
     await asyncio.gather(
         *(item.call_with_network(check_self_test, *arguments) for item in executors)
     )
-    replay_test, tolerance = context.pool.replay_test, parameters.audit_tolerance
+    replay_test, tolerance = job.replay_test, parameters.audit_tolerance
     assert replay_test is not None
     is_exact = await context.threads.run_replay(
         lambda copy: check_replay_test(copy, replay_test, adapter, tokens, tolerance)
@@ -38,9 +38,9 @@ async def run_preflight(context: ValidatorContext) -> bool:
     await context.threads.run_job(compute_merged_loss, adapter, tokens)
     evaluation_ms = round(1000 * (time.monotonic() - started))
     started = time.monotonic()
-    await context.storage.fetch_blob(genesis.initial_model, is_relayed=True)
+    await context.storage.fetch_blob(job.initial_model, is_relayed=True)
     download_s = time.monotonic() - started
-    bytes_per_s = round(genesis.initial_model.size / download_s)
+    bytes_per_s = round(job.initial_model.size / download_s)
 
     _logger.info(
         "self-test passed; one evaluation takes %d ms (evaluation_time_ms is %d); "
@@ -52,7 +52,7 @@ async def run_preflight(context: ValidatorContext) -> bool:
     )
     if evaluation_ms > parameters.evaluation_time_ms:
         _logger.warning("evaluations are too slow for this pool; late reports earn nothing")
-    expected_s = genesis.initial_model.size / parameters.validator_bytes_per_s
+    expected_s = job.initial_model.size / parameters.validator_bytes_per_s
     if download_s > REQUEST_TIMEOUT_S + expected_s:  # setup says nothing about bandwidth
         _logger.warning("downloads are too slow for this pool; late reports earn nothing")
     return is_exact

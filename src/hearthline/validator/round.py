@@ -59,7 +59,7 @@ class ValidatorRound:
     ) -> None:
         self.context = context
         self.opening = opening
-        self.spec = context.pool.genesis.model
+        self.spec = context.job.model
         self.feed = FeedState()
         self._buffers = BufferStore(context.directory)
         self.downloads = Downloads(context.storage, self._buffers)

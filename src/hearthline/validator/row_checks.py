@@ -65,7 +65,7 @@ class RowChecks:
         if not update.is_screened:
             return None
         (adapter, rules), seed = await self._fetch_inputs(), update.check_seed
-        spec, shard = self._context.pool.genesis.model, update.shard
+        spec, shard = self._context.job.model, update.shard
         row_gains = read_row_gains(spec, rules, shard.sequence_count, data)
         if (selection := select_rows(self._opening, rules, shard, row_gains, seed)) is None:
             return None

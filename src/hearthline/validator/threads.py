@@ -58,14 +58,14 @@ class ModelThreads:
             thread_count = 1
         else:
             self.executors = [ModelExecutor(network, thread_count)]
+        self.earlier_job_token_count = 0  # of the replays on other networks
         self._network = network
         self._idle_executors = list(self.executors)
         self._waiters: list[tuple[JobPriority, int, asyncio.Future[ModelExecutor]]] = []  # a heap
         self._sequence_numbers = itertools.count()
         weights = itertools.chain(network.model.parameters(), network.model.buffers())
         self._replay_network = copy.deepcopy(network, {id(tensor): tensor for tensor in weights})
-        for layer, *_ in self._replay_network.layers:
-            layer.register_forward_pre_hook(self._wait_until_idle)
+        self.add_pause_hooks(self._replay_network)
         self._replay_executor = ThreadPoolExecutor(
             1, initializer=set_thread_count, initargs=(thread_count,)
         )
@@ -82,12 +82,17 @@ class ModelThreads:
     @property
     def replay_token_count(self) -> int:
         """The part of `token_count` that replays have used."""
-        return self._replay_network.token_count
+        return self._replay_network.token_count + self.earlier_job_token_count
 
     @property
     def cpu_s(self) -> float:
         """The CPU time of this process and of its children's jobs."""
         return time.process_time() + sum(executor.child_cpu_s for executor in self.executors)
+
+    def add_pause_hooks(self, network: Network) -> None:
+        """Make the passes of `network` in `run_replay` pause and stop like any other replay."""
+        for layer, *_ in network.layers:
+            layer.register_forward_pre_hook(self._wait_until_idle)
 
     def close(self) -> None:
         """Cancel all work without waiting, since a thread may be waiting for the event loop."""

@@ -37,8 +37,7 @@ class Usage(msgspec.Struct, frozen=True):
 class UsageRecorder:
     """Reads the counters at the model and network boundaries before and after each round."""
 
-    def __init__(self, context: ValidatorContext, registry: CollectorRegistry) -> None:
-        self._context = context
+    def __init__(self, registry: CollectorRegistry) -> None:
         self._gauge = Gauge(
             "hearthline_validator_last_round",
             "Number and resource use of the last round that this validator served.",
@@ -47,9 +46,9 @@ class UsageRecorder:
         )
 
     @contextlib.contextmanager
-    def record_round(self, round_number: int) -> Iterator[None]:
+    def record_round(self, context: ValidatorContext, round_number: int) -> Iterator[None]:
         """Record the resources that the enclosed block uses."""
-        threads, storage = self._context.threads, self._context.storage
+        threads, storage = context.threads, context.storage
         token_count, byte_count, cpu_s = (
             threads.token_count,
             storage.byte_count,
@@ -57,7 +56,7 @@ class UsageRecorder:
         )
         replay_token_count = threads.replay_token_count
         yield
-        batch_token_count = self._context.pool.genesis.model.batch_token_count
+        batch_token_count = context.job.model.batch_token_count
         usage = Usage(
             round_number,
             (threads.token_count - token_count) / batch_token_count,
@@ -65,6 +64,6 @@ class UsageRecorder:
             threads.cpu_s - cpu_s,
             (threads.replay_token_count - replay_token_count) / batch_token_count,
         )
-        append_line(self._context.directory / "usage.jsonl", usage)
+        append_line(context.directory / "usage.jsonl", usage)
         for quantity in ("round_number", "evaluation_count", "byte_count", "cpu_s"):
             self._gauge.labels(quantity).set(getattr(usage, quantity))

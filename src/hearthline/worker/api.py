@@ -13,42 +13,40 @@ from pathlib import Path
 from typing import TYPE_CHECKING
 
 import numpy as np
-from msgspec.structs import asdict, replace
+from msgspec.structs import replace
 from numpy.typing import NDArray
 
-from hearthline.client.assets import AssetCache
 from hearthline.client.failover import cancel_task
-from hearthline.client.models import ModelFollower
 from hearthline.client.reservations import reserve_slot
 from hearthline.client.retries import compute_backoff_s
 from hearthline.model.adapter import Adapter, build_lora_config
-from hearthline.model.network import Network, load_base_model
+from hearthline.model.loading import explain_job_errors
+from hearthline.model.network import load_base_model
 from hearthline.model.training import count_public_sequences
 from hearthline.pool.files import lock_directory, remove_temporary_files
 from hearthline.pool.keys import pin_pool_id
 from hearthline.protocol.crypto import Digest, get_public_key
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
-from hearthline.protocol.genesis import ModelSpec, count_training_sequences
+from hearthline.protocol.genesis import Job, count_training_sequences
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase, RoundOpening, WorkerStatement
 from hearthline.protocol.scoring.measurements import MIN_SEQUENCE_COUNT, ZeroReason
 from hearthline.protocol.shards import Shard, compute_shard_indexes
 from hearthline.protocol.tokens import Tokens
-from hearthline.worker.computation import UpdateBuilder
 from hearthline.worker.connection import PoolConnection, connect_pool
 from hearthline.worker.delivery import SubmissionSender
 from hearthline.worker.earnings import EarningsTracker
+from hearthline.worker.jobs import JobChangedError, WorkerJob, WorkerSpec
 from hearthline.worker.round import TrainingRound
 from hearthline.worker.state import PendingSubmission, RoundOutcome, WorkerDirectory
 from hearthline.worker.submission import sign_submission
-from hearthline.worker.timing import StepTimer, TimeBudget, compute_commit_margin_s
-from hearthline.worker.uplink import UplinkMonitor
+from hearthline.worker.timing import StepTimer, compute_commit_margin_s
 
 if TYPE_CHECKING:
     from peft import PeftModel
 
-__all__ = ["RoundOutcome", "TrainingRound", "Worker", "join_pool"]
+__all__ = ["JobChangedError", "RoundOutcome", "TrainingRound", "Worker", "join_pool"]
 
 _NO_SLOT_CODES = (ErrorCode.POOL_FULL, ErrorCode.POOL_STOPPED, ErrorCode.COMMIT_LATE)
 _SLOW_UPLINK_REASON = "the uplink is too slow"
@@ -58,12 +56,6 @@ _Delivery = asyncio.Task[tuple[RoundOutcome, WorkerStatement | None]]
 _logger = logging.getLogger(__name__)
 
 
-class WorkerSpec(ModelSpec, frozen=True):
-    """The pool's model, and its `training.learning_rate` when the worker joined."""
-
-    learning_rate: float
-
-
 class Worker:
     """One key's membership in a pool. Create it with `join_pool`."""
 
@@ -71,32 +63,32 @@ class Worker:
         self,
         connection: PoolConnection,
         directory: WorkerDirectory,
-        assets: AssetCache,
-        models: ModelFollower,
-        uplink: UplinkMonitor,
         earnings: EarningsTracker,
-        spec: WorkerSpec,
-        base_directory: Path,
-        network: Network,
+        job: WorkerJob,
         resumed_delivery: _Delivery | None,
     ) -> None:
         self.key = get_public_key(directory.signing_key)
         self.pool_id = connection.pool.pool_id
-        self.spec = spec
-        self.base_directory = base_directory  # a Hugging Face directory with verified files
         self._connection = connection
         self._coordinator = connection.coordinator
         self._home = connection.home
         self._directory = directory
-        self._assets = assets
-        self._models = models
-        self._uplink = uplink
         self._earnings = earnings
-        self._builder = UpdateBuilder(network)
+        self._job = job
         self._resumed_delivery = resumed_delivery
         self._last_round_number = 0
         self._last_step = 0  # of the round of the last submission
-        self._budget = TimeBudget()
+        self._peft_job: Job | None = None  # of the caller's model from `load_peft_model`
+
+    @property
+    def spec(self) -> WorkerSpec:
+        """The model of the current job. `wait_for_round` follows the pool to its next job."""
+        return self._job.spec
+
+    @property
+    def base_directory(self) -> Path:
+        """The current job's base model, as a Hugging Face directory with verified files."""
+        return self._job.base_directory
 
     @property
     def earnings(self) -> Account:
@@ -110,20 +102,32 @@ class Worker:
         model = PeftModelForCausalLM(
             load_base_model(self.base_directory), build_lora_config(self.spec)
         )
+        self._peft_job = self._job.job
         return model.eval()
+
+    def cancel_downloads(self) -> None:
+        """Stop the downloads that run in the background."""
+        self._job.models.cancel_download()
 
     async def get_account(self) -> Account:
         """Return this key's balance and its latest ledger entries."""
         return await self._coordinator.get_account(self.key)
 
     async def wait_for_round(self) -> TrainingRound:
-        """Reserve a slot in the next round that leaves time to train and to upload."""
+        """Reserve a slot in the next round that leaves time to train and to upload.
+
+        After `load_peft_model`, a new job raises `JobChangedError` once: load that model again.
+        """
         await self.resume_submission()
         retry_count = 0
         while True:
             opening = await self._wait_for_opening()
-            number = opening.round_number
+            number = opening.round_number if opening else self._last_round_number + 1
             try:
+                if opening is None:
+                    await self._follow_job()
+                    continue
+                self._check_peft_job()
                 result = await self._fetch_round(opening)
             except RefusedError as error:
                 if error.code not in _NO_SLOT_CODES:
@@ -152,7 +156,7 @@ class Worker:
         cancellation, count = threading.Event(), 0
 
         def start_steps() -> Callable[[], bool]:
-            return partial(finish_step, self._budget.start_steps(training_round.stop_time_s))
+            return partial(finish_step, self._job.budget.start_steps(training_round.stop_time_s))
 
         def finish_step(timer: StepTimer) -> bool:
             nonlocal count
@@ -160,10 +164,10 @@ class Worker:
             is_finished = should_stop(count) or not timer.finish_step()
             return (is_finished and count >= MIN_SEQUENCE_COUNT) or cancellation.is_set()
 
-        read_rows = self._assets.build_row_reader(opening.data)
+        read_rows = self._job.assets.build_row_reader(opening.data)
         try:
             update = await asyncio.to_thread(
-                self._builder.train_update, training_round, tokens, read_rows, start_steps
+                self._job.builder.train_update, training_round, tokens, read_rows, start_steps
             )
         finally:
             cancellation.set()
@@ -186,16 +190,16 @@ class Worker:
                 *(training_round.number, proof, len(training_round.tokens)),
             )
         opening, signing_key = training_round.opening, self._directory.signing_key
-        read_rows = self._assets.build_row_reader(opening.data)
+        read_rows = self._job.assets.build_row_reader(opening.data)
         data = await asyncio.to_thread(
-            self._builder.build_file, training_round, update, proof, read_rows
+            self._job.builder.build_file, training_round, update, proof, read_rows
         )
         self._check_not_pending()  # a concurrent call may have saved its salt meanwhile
         salt = secrets.token_hex(32)
         messages = sign_submission(signing_key, self.pool_id, opening, data, proof, salt=salt)
         pending = PendingSubmission(self.pool_id, messages, data)
         self._directory.save_pending(pending)
-        self._budget.finish_file(start_s)
+        self._job.budget.finish_file(start_s)
         return await self._deliver_submission(pending)
 
     async def resume_submission(self) -> RoundOutcome | None:
@@ -208,21 +212,27 @@ class Worker:
 
     async def check_machine(self, parameters: Parameters) -> None:
         """Raise unless this machine reproduces the pool's training, if `parameters` need that."""
-        if not self._builder.needs_machine_check(parameters):
+        if not self._job.builder.needs_machine_check(parameters):
             return
         # A version 1 pool has no known answer until it is upgraded, and opens no round before.
-        test = self._connection.pool.replay_test or (await self._coordinator.get_pool()).replay_test
+        job = self._job.job
+        test = job.replay_test or (await self._coordinator.get_pool()).replay_test
         if test is not None:
-            adapter = await self._assets.fetch_adapter(self._connection.pool.genesis.initial_model)
-            tokens = await self._assets.fetch_evaluation_tokens()
-            await asyncio.to_thread(
-                self._builder.check_machine, test, adapter, tokens, parameters.audit_tolerance
-            )
-            if self._builder.is_exact:
+            adapter = await self._job.assets.fetch_adapter(job.initial_model)
+            tokens = await self._job.assets.fetch_evaluation_tokens()
+            with explain_job_errors(job):
+                await asyncio.to_thread(
+                    self._job.builder.check_machine,
+                    test,
+                    adapter,
+                    tokens,
+                    parameters.audit_tolerance,
+                )
+            if self._job.builder.is_exact:
                 _logger.info("this machine reproduces the pool's training exactly")
             else:
                 _logger.warning("this machine rounds differently, so it trains each shard twice")
-                self._budget.expect_second_training()
+                self._job.budget.expect_second_training()
 
     def _check_not_pending(self) -> None:
         if pending := self._directory.load_pending(self.pool_id):
@@ -247,7 +257,7 @@ class Worker:
             )
 
     async def _deliver_submission(self, pending: PendingSubmission) -> RoundOutcome:
-        sender = SubmissionSender(self._connection, self._models, pending)
+        sender = SubmissionSender(self._connection, self._job.models, pending)
         delivery, self._resumed_delivery = self._resumed_delivery, None
         outcome, statement = await (delivery or sender.run_until_final())
         self._last_step = outcome.header.step if outcome.header else 0
@@ -255,15 +265,37 @@ class Worker:
         if statement is not None:
             await self._earnings.follow_statement(pending.round_number, statement)
         if outcome.zero_reason == ZeroReason.NOT_REVEALED:
-            self._uplink.forget_rate()
+            self._job.uplink.forget_rate()
         return outcome
 
-    async def _wait_for_opening(self) -> RoundOpening:
+    async def _follow_job(self) -> None:
+        """Load the job of the latest status, before a reservation that could not be used."""
+        status, parameters = await self._home.get_status(), await self._coordinator.get_parameters()
+        if status.job_digest != self._job.job.digest:
+            job = await self._coordinator.get_named_job(status, self._connection.pool.first_job)
+            self._job, self._last_step = self._job.create_successor(job, parameters), 0
+        await self._job.load_model()
+        await self.check_machine(parameters)
+        await self._home.get_status()
+
+    def _check_peft_job(self) -> None:
+        if self._peft_job not in (None, self._job.job):
+            self._peft_job = None
+            raise JobChangedError(
+                f"the pool has started job {self._job.job.number} ({self.spec.name}); call "
+                "load_peft_model again"
+            )
+
+    async def _wait_for_opening(self) -> RoundOpening | None:
+        """Return the next opening, or None as soon as its job is not the loaded one."""
         # The last statement's status saves a request; `_fetch_round` checks that it is current.
         status = self._home.latest_status or await self._home.get_status()
         logged_cause = None
         while True:
             await self._earnings.follow_final_rounds(status)
+            status = self._home.latest_status or status
+            if status.job_digest != self._job.job.digest or not self._job.is_loaded:
+                return None
             if status.phase is Phase.COMMIT and status.round_number > self._last_round_number:
                 assert self._home.opening is not None
                 return self._home.opening
@@ -279,34 +311,36 @@ class Worker:
         await self._home.choose_home()
         # A reservation after the cutoff has no weight, so it precedes every check and download.
         # But one without an update costs the next round's weight.
-        was_too_slow, signing_key = self._uplink.is_too_slow, self._directory.signing_key
-        if was_too_slow and not await self._uplink.can_upload_update(opening.parameters):
+        was_too_slow, signing_key = self._job.uplink.is_too_slow, self._directory.signing_key
+        if was_too_slow and not await self._job.uplink.can_upload_update(opening.parameters):
             return _SLOW_UPLINK_REASON
         seed = await reserve_slot(self._home, signing_key, self.pool_id, opening)
         await self.check_machine(opening.parameters)
-        if not (was_too_slow or await self._uplink.can_upload_update(opening.parameters)):
+        if not (was_too_slow or await self._job.uplink.can_upload_update(opening.parameters)):
             return _SLOW_UPLINK_REASON
-        adapter = await self._models.fetch_adapter(opening.model, self._last_step)
+        adapter = await self._job.models.fetch_adapter(opening.model, self._last_step)
         shard = Shard(self.key, seed, opening.procedure.shard_sequence_count)
         indexes = compute_shard_indexes(shard, count_training_sequences(opening.data))
-        tokens = await self._assets.fetch_rows(opening.data, indexes)
+        tokens = await self._job.assets.fetch_rows(opening.data, indexes)
         tokens.flags.writeable = False  # the check before a submission relies on them
         # A worker that arrived in time would gain nothing by waiting for the next round.
         min_time_s = await self._estimate_min_work_s(opening, adapter, tokens) if is_late else 0
         if (time_left_s := await self._measure_time_left_s(opening)) <= min_time_s:
             return "its commit deadline is too close"
-        stop_time_s = self._budget.start_round(time_left_s)
+        stop_time_s = self._job.budget.start_round(time_left_s)
         return TrainingRound(self.spec, opening, self.key, adapter, tokens, stop_time_s)
 
     async def _estimate_min_work_s(
         self, opening: RoundOpening, adapter: Adapter, tokens: Tokens
     ) -> float:
         """Return the time that the shortest valid update of the shard `tokens` needs."""
-        sequence_s = await asyncio.to_thread(self._builder.measure_sequence_time_s, adapter, tokens)
+        sequence_s = await asyncio.to_thread(
+            self._job.builder.measure_sequence_time_s, adapter, tokens
+        )
         batch_size = opening.procedure.training_batch_size
         sequence_count = min(len(tokens), math.ceil(MIN_SEQUENCE_COUNT / batch_size) * batch_size)
         setup_s = sequence_s * count_public_sequences(opening.procedure)
-        return self._budget.estimate_work_s(setup_s, sequence_s * sequence_count)
+        return self._job.budget.estimate_work_s(setup_s, sequence_s * sequence_count)
 
     async def _measure_time_left_s(self, opening: RoundOpening) -> float:
         """Return the time until the commit of the round of `opening` must be sent."""
@@ -328,8 +362,8 @@ async def join_pool(
 ) -> AsyncIterator[Worker]:
     """Join the pool at `urls` with the key in `directory`, which is created on first use.
 
-    The base model is downloaded into `cache_directory` and checked against the pool's genesis
-    record. With `pool_id`, any other pool is refused. The library's passes run on `device`.
+    The base model is downloaded into `cache_directory` and checked against the digests in its
+    job. With `pool_id`, any other pool is refused. The library's passes run on `device`.
     """
     state = WorkerDirectory(Path(directory))
     with lock_directory(state.path):
@@ -347,34 +381,20 @@ async def join_pool(
             )
             await earnings.follow_status(status)  # logs the restores since the last outcome
             parameters = await coordinator.get_parameters()
-            learning_rate = parameters.training.learning_rate
-            spec = WorkerSpec(**asdict(pool.genesis.model), learning_rate=learning_rate)
-            uplink, models, delivery = UplinkMonitor(home, spec), ModelFollower(home, spec), None
-            stack.callback(models.cancel_download)
+            named_job = await coordinator.get_named_job(status, pool.first_job)
+            job, delivery = WorkerJob(named_job, parameters, home, cache_directory, device), None
+            stack.callback(job.models.cancel_download)
             if pending := state.load_pending(pool.pool_id):  # its reveal needs no model
                 earnings.log_transfers(pending.round_number)
-                sender = SubmissionSender(connection, models, pending)
+                sender = SubmissionSender(connection, job.models, pending)
                 stack.callback(
                     cancel_task, delivery := asyncio.create_task(sender.run_until_final())
                 )
             else:
-                await uplink.can_upload_update(parameters)
-            size_mb = sum(blob.size for blob in spec.base_files.values()) / 1e6
-            _logger.info("fetching and verifying the base model %s (%.1f MB)", spec.name, size_mb)
-            assets = AssetCache(home.storage, pool.genesis, cache_directory, home)
-            base_directory = await assets.fetch_base_directory()
-            network = await asyncio.to_thread(Network, spec, base_directory, device=device)
-            worker = Worker(
-                connection,
-                state,
-                assets,
-                models,
-                uplink,
-                earnings,
-                spec,
-                base_directory,
-                network,
-                delivery,
-            )
+                await job.uplink.can_upload_update(parameters)
+            await job.load_model()
+            worker = Worker(connection, state, earnings, job, delivery)
+            del job  # the worker frees its model when the next job starts
+            stack.callback(worker.cancel_downloads)
             await worker.check_machine(parameters)
             yield worker

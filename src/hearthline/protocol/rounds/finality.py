@@ -91,7 +91,9 @@ def finalize_round(
     if round_.abandon_reason is not None:
         results = _discard_outcomes(results)
     workers = cache.settle_workers(round_, results.updates)
-    sample_seed = derive_round_seed(secret, "audit-samples", pool.job_number, round_.number)
+    sample_seed = derive_round_seed(
+        secret, "audit-samples", round_.opening.job_number, round_.number
+    )
     disputed_keys = pool.vesting.list_disputed_keys()
     body = _settle_round(pool, round_, results, workers, sample_seed)
     digest = compute_body_digest(
@@ -316,6 +318,8 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     pool.schedule = advance_schedule(body.opening, header)
     pool.progress.add_round(body.opening.parameters, header)
     pool.progress.update_last_payout(header, body.updates)
+    if header.job_number != pool.job_number:  # the next job was logged during this round
+        pool.reset_training()
     pool.established.add_round(body, header)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
     departed_count = pool.vesting.count_departed_accounts(count_accepted_sequences(body).keys())

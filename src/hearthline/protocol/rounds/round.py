@@ -69,6 +69,7 @@ def build_opening(spec: ModelSpec, pool: PoolState, round_seed: Seed) -> RoundOp
         fallback_reason = FallbackReason.UNSETTLED_REFUTATION
     return RoundOpening(
         job_number=pool.job_number,
+        job_digest=pool.job_digest,
         round_number=pool.next_round_number,
         previous_digest=pool.previous_digest,
         model=pool.model,
@@ -112,6 +113,7 @@ class Round:
         self.timeline_ms = {"opened": pool.time_ms}
         self._milestones: dict[str, int] = {}
         self._pool = pool
+        self._batch_usage = pool.batch_usage  # a new job replaces the pool's
         self._spec = spec
         self._step_batch: BatchId | None = None  # taken with the score batches, but still secret
         self._reveal_seconds: Counter[int] = Counter()
@@ -404,7 +406,7 @@ class Round:
 
     def _take_batches(self, score_count: int) -> tuple[BatchId, ...]:
         """Return the score batches, and take the step batch too."""
-        usage, data, parameters = self._pool.batch_usage, self.opening.data, self.opening.parameters
+        usage, data, parameters = self._batch_usage, self.opening.data, self.opening.parameters
         used_counts = list(map(usage.get_used_count, data))
         batches = usage.take_batches(
             data, score_count + 1, self.seed, may_reuse=parameters.reuse_held_out
