@@ -12,7 +12,7 @@ from tests.support.simulation import open_machine
 
 async def test_repeated_tasks_cost_no_evaluations(tmp_path):
     context = Mock(directory=tmp_path, threads=Mock(executors=[]), model_losses={})
-    context.pool.genesis.model = world.SPEC
+    context.job.model = world.SPEC
     gradients = [np.full(4, value, np.int16) for value in (1, 2)]
     context.threads.run_job = AsyncMock(side_effect=gradients)
     round_ = ValidatorRound(context, Mock(), open_machine().get_opening())
@@ -29,6 +29,6 @@ async def test_repeated_tasks_cost_no_evaluations(tmp_path):
 async def test_evaluation_task_reuses_the_loss_that_was_measured_after_finality(tmp_path):
     opening = open_machine().get_opening()
     context = Mock(directory=tmp_path, model_losses={opening.model.digest: 7})
-    context.pool.genesis.model, context.threads.executors = world.SPEC, []
+    context.job.model, context.threads.executors = world.SPEC, []
     assert await ValidatorRound(context, Mock(), opening).compute_rows(EvaluationTask(0)) == [(7,)]
     context.threads.run_job.assert_not_called()

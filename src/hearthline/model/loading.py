@@ -6,7 +6,6 @@ from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from pathlib import Path
 
-import psutil
 from safetensors import SafetensorError, safe_open
 
 from hearthline.protocol.errors import HearthlineError, RefusedError
@@ -34,6 +33,8 @@ def count_weights(directory: Path) -> int:
 
 def measure_usable_memory() -> int:
     """Return the most bytes that this process can occupy, including those that it has."""
+    import psutil  # its imports depend on the platform
+
     size = psutil.virtual_memory().available + psutil.swap_memory().free
     size += psutil.Process().memory_info().rss
     with suppress(OSError, ValueError):  # there is no such file, or it says "max"

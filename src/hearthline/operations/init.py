@@ -3,7 +3,7 @@
 import secrets
 from collections.abc import Callable, Collection, Mapping, Sequence
 from pathlib import Path
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 from msgspec.structs import asdict, replace
@@ -41,7 +41,7 @@ from hearthline.pool.training_set import sample_training_rows
 from hearthline.protocol.arithmetic.tensors import encode_model, encode_tokens
 from hearthline.protocol.crypto import PublicKey, derive_signing_key, get_public_key
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.genesis import Genesis, ModelSpec
+from hearthline.protocol.genesis import Configuration, Genesis, Job, ModelSpec
 from hearthline.protocol.machine import FAST_TICK_MS
 from hearthline.protocol.parameters import Parameters
 
@@ -49,6 +49,18 @@ EVALUATION_TIME_FACTOR = 3  # how much slower than this machine a supported vali
 FORECAST_ROUND_COUNT = 50  # rounds for which held-out data is sized, unless max_rounds is set
 
 _CALIBRATION_TOKEN_COUNT = 2**23
+
+
+class JobRequest(NamedTuple):
+    """What the operator has chosen about a job; see `create_pool`."""
+
+    model: str
+    sources: Sequence[Source]
+    corpus_options: CorpusOptions
+    model_options: ModelOptions | Mapping[str, Any] | None
+    revision: str | None
+    chat_template: str | None
+    fixed_parameters: Collection[str]
 
 
 def create_pool(
@@ -104,44 +116,84 @@ def create_pool(
         if "quorum_size" not in fixed_names:
             parameters = fit_quorum_size(parameters, len(set(validators)), report_progress)
 
-        report_progress(f"Loading model {model}")
-        name, model_directory = locate_model(model, revision)
-        if isinstance(model_options, ModelOptions):
-            model_options = asdict(model_options)
-        defaults = get_default_options(model, count_parameters(model_directory))
-        options = ModelOptions(**{**asdict(defaults), **(model_options or {})})
-        options = _merge_training_options(options, parameters, fixed_parameters)
-        builder = _GenesisBuilder(
-            path, secret, name, model_directory, chat_template, report_progress
+        request = JobRequest(
+            model, sources, corpus_options, model_options, revision, chat_template, fixed_parameters
         )
-
-        report_progress(f"Tokenizing {len(sources):,} data file(s)")
-        round_count = parameters.max_rounds or FORECAST_ROUND_COUNT
-        plan = SegmentPlan(
-            batch_sequence_count=options.batch_sequence_count,
-            sequence_length=options.sequence_length,
-            is_length_fixed="sequence_length" in (model_options or ()),
-            forecast_batch_count=round_count * (parameters.scoring.gradient_batch_count + 1),
-            evaluation_batch_count=1,
-            is_batch_size_fixed="batch_sequence_count" in (model_options or ()),
-            min_batch_count=2 * round_count,
+        job, parameters = build_job(
+            path,
+            secret,
+            request,
+            parameters,
+            fixed_names,
+            len(set(validators)),
+            report,
+            report_progress,
         )
-        built = builder.build_data(sources, corpus_options, plan, report)
-        if "gradient_batch_count" not in fixed_names:
-            batch_count = built.segment.held_out_batch_count
-            parameters = fit_gradient_batch_count(
-                parameters, batch_count // round_count, report_progress
-            )
-
-        report_progress("Calibrating with reference training runs, which can take minutes")
-        batch_size, length = built.evaluation_batches[0].shape
-        options = replace(options, sequence_length=length, batch_sequence_count=batch_size)
-        genesis, parameters = builder.build_genesis(
-            built, options, parameters, validators, fixed_names
+        assert job.reference is not None and job.replay_test is not None
+        genesis = Genesis(
+            pool_key=get_public_key(derive_signing_key(secret)),
+            model=job.model,
+            initial_model=job.initial_model,
+            data=job.data,
+            evaluation_set=job.evaluation_set,
+            stakes=dict.fromkeys(validators, parameters.minimum_stake),
+            configuration=Configuration(
+                parameters=parameters,
+                reference=job.reference,
+                self_test=job.self_test,
+                replay_test=job.replay_test,
+            ),
         )
         write_config(path / layout.CONFIG_FILE, replace(config, parameters=parameters))
         write_atomically(path / layout.GENESIS_FILE, msgspec.json.encode(genesis))
     return PoolDirectory(path)
+
+
+def build_job(
+    path: Path,
+    secret: bytes,
+    request: JobRequest,
+    parameters: Parameters,
+    fixed_names: Collection[str],
+    validator_count: int,
+    report: DataReport,
+    report_progress: Callable[[str], None],
+) -> tuple[Job, Parameters]:
+    """Write a job's files into the pool directory `path`, and fit `parameters` to the job."""
+    model, sources, corpus_options, model_options, revision, chat_template, fixed_parameters = (
+        request
+    )
+    report_progress(f"Loading model {model}")
+    name, model_directory = locate_model(model, revision)
+    if isinstance(model_options, ModelOptions):
+        model_options = asdict(model_options)
+    defaults = get_default_options(model, count_parameters(model_directory))
+    options = ModelOptions(**{**asdict(defaults), **(model_options or {})})
+    options = _merge_training_options(options, parameters, fixed_parameters)
+    builder = _JobBuilder(path, secret, name, model_directory, chat_template, report_progress)
+
+    report_progress(f"Tokenizing {len(sources):,} data file(s)")
+    round_count = parameters.max_rounds or FORECAST_ROUND_COUNT
+    plan = SegmentPlan(
+        batch_sequence_count=options.batch_sequence_count,
+        sequence_length=options.sequence_length,
+        is_length_fixed="sequence_length" in (model_options or ()),
+        forecast_batch_count=round_count * (parameters.scoring.gradient_batch_count + 1),
+        evaluation_batch_count=1,
+        is_batch_size_fixed="batch_sequence_count" in (model_options or ()),
+        min_batch_count=2 * round_count,
+    )
+    built = builder.build_data(sources, corpus_options, plan, report)
+    if "gradient_batch_count" not in fixed_names:
+        batch_count = built.segment.held_out_batch_count
+        parameters = fit_gradient_batch_count(
+            parameters, batch_count // round_count, report_progress
+        )
+
+    report_progress("Calibrating with reference training runs, which can take minutes")
+    batch_size, length = built.evaluation_batches[0].shape
+    options = replace(options, sequence_length=length, batch_sequence_count=batch_size)
+    return builder.build_job(built, options, parameters, validator_count, fixed_names)
 
 
 def _list_changed_names(parameters: Parameters) -> list[str]:
@@ -269,8 +321,8 @@ def _create_keys(pool_path: Path, prefix: str, count: int) -> list[PublicKey]:
     ]
 
 
-class _GenesisBuilder:
-    """Writes the files that the genesis record names."""
+class _JobBuilder:
+    """Writes the files that a job names."""
 
     def __init__(
         self,
@@ -306,18 +358,18 @@ class _GenesisBuilder:
             self._report_progress(line)
         return built
 
-    def build_genesis(
+    def build_job(
         self,
         built: BuiltSegment,
         options: ModelOptions,
         parameters: Parameters,
-        validators: Sequence[PublicKey],
+        validator_count: int,
         fixed_names: Collection[str],
-    ) -> tuple[Genesis, Parameters]:
+    ) -> tuple[Job, Parameters]:
         """Calibrate the model on the segment `built` and write the initial model."""
         directory, length = self._public_directory, built.sequence_length
         (evaluation_tokens,) = built.evaluation_batches
-        validator_count, report_line = len(set(validators)), self._report_progress
+        report_line = self._report_progress
 
         def limit_shard_size(spec: ModelSpec, measured_time_ms: int) -> int | None:
             if options.shard_sequence_count is not None:
@@ -356,13 +408,14 @@ class _GenesisBuilder:
         )
         parameters = fit_pay_defaults(result.spec, parameters, validator_count, fixed_names)
         report_replay_limits(result.spec, parameters, validator_count, fixed_names, report_line)
-        genesis = Genesis(
-            pool_key=get_public_key(derive_signing_key(self._secret)),
+        job = Job(
+            number=1,
             model=result.spec,
             initial_model=write_to_store(encode_model(result.spec, result.adapter), directory),
             data=built.segment,
             evaluation_set=write_to_store(encode_tokens(evaluation_tokens), directory),
-            stakes=dict.fromkeys(validators, parameters.minimum_stake),
-            configuration=replace(result.configuration, parameters=parameters),
+            self_test=result.configuration.self_test,
+            replay_test=result.configuration.replay_test,
+            reference=result.configuration.reference,
         )
-        return genesis, parameters
+        return job, parameters

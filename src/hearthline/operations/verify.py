@@ -238,7 +238,9 @@ class RoundVerifier:
             segment_index, batch_index = batch_id
             is_reused = batch_id in body.reused_batches
             # Fresh batches are used in order.
-            if not is_reused and batch_index <= await self._fetch_last_index(job.number, segment_index):
+            if not is_reused and batch_index <= await self._fetch_last_index(
+                job.number, segment_index
+            ):
                 raise HearthlineError(f"the {purpose} batch {batch_id} is not fresh")
             if (batch.segment_index, batch.batch_index) != batch_id:
                 raise HearthlineError(f"the disclosed {purpose} batch is not batch {batch_id}")

@@ -26,7 +26,7 @@ from hearthline.protocol.arithmetic.tensors import (
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import ModelEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import BlobRef, Job
+from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import (
     ModelBuildInputs,
     Phase,
@@ -53,6 +53,7 @@ class ModelBuilder:
 
     def __init__(self, context: NodeContext, relay: BlobRelay, replicator: Replicator) -> None:
         self._context = context
+        self._job = context.job  # of the last round with a mean
         self._relay = relay
         self._replicator = replicator
         self._velocities: dict[tuple[int, Digest], BlobRef] = {}  # of the latest round and mean
@@ -64,6 +65,7 @@ class ModelBuilder:
             await context.wait_for_status(lambda status: status.mean and context.is_member)
             status, opening = context.status, context.opening
             if opening is not None and opening.round_number == status.round_number:
+                self._job = context.job
                 await self._serve_round(opening)
             await context.wait_for_change(status.version)
 
@@ -85,11 +87,11 @@ class ModelBuilder:
         def is_over(status: Status) -> bool:
             return status.final_round_number >= round_number
 
-        context, job, retry_count = self._context, self._context.job, 0
+        context, retry_count = self._context, 0
         while not is_over(context.status):
             try:
                 times_ms = {"started": context.coordinator.get_pool_time_ms()}
-                blobs = await self._build_from_inputs(job, round_number, candidate)
+                blobs = await self._build_from_inputs(round_number, candidate)
                 times_ms["built"] = context.coordinator.get_pool_time_ms()
                 log_timing(round_number, "candidate", times_ms, step=candidate.step)
                 if delay_s := self._compute_delay_s(round_number):
@@ -105,7 +107,7 @@ class ModelBuilder:
                 await asyncio.sleep(compute_backoff_s(retry_count := retry_count + 1))
 
     async def _build_from_inputs(
-        self, job: Job, round_number: int, candidate: ModelBuildInputs
+        self, round_number: int, candidate: ModelBuildInputs
     ) -> list[BlobRef]:
         """Return the outputs, or none if the round is final and no worker needs them from here."""
         context, inputs = self._context, list(filter(None, (candidate.model, candidate.velocity)))
@@ -114,7 +116,9 @@ class ModelBuilder:
         async with context.build_lock:
             status = context.status
             is_over = status.final_round_number >= round_number
-            if is_over and (context.job is not job or context.store.get_path(status.model.digest)):
+            if is_over and (
+                context.job is not self._job or context.store.get_path(status.model.digest)
+            ):
                 return []
             context.is_build_awaited = not self._compute_delay_s(round_number)
             try:
