@@ -84,6 +84,18 @@ In the first pair, validators could testify that they reached no storage. That n
 Keeping the deadline exposed a loss that the repetition had hidden. During the cut, the writer logs every node as stopped, so the seal followed the first five
 of nine that returned, without the others' reveals. Once stops leave no quorum, the seal now ignores them.
 
+## The clients in the simulation
+
+The simulated workers first repeated a message on a further node each second, which no real worker does. They now run `RevealUpload` and the hedged
+commit themselves, on an event loop whose clock jumps to the next timer. Only their requests are a model, in which a worker's transfers share its uplink.
+
+| Option | Result |
+|---|---|
+| A planner without I/O, as for storage | Not built. The clients' bugs were in the interplay of probes, timeouts and cancellations, which the simulation would have had to copy. |
+| **The real coroutines in virtual time** | The 122 simulated tests passed unchanged. It reproduces [the upload that a comparison made late](bugs/short-log-cut-cancels-uploads.md). |
+
+That reproduction first passed without the fix: with its seed, none of twelve workers had the faulty node as its home. It now asserts that one does.
+
 ## Measurements
 
 Each server had its own network namespace, on five shared cores, with the tiny model and windows of 12 s. Thirteen clients revealed: eight 5.2 s

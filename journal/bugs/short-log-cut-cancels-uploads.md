@@ -8,7 +8,9 @@
   once, and moves if that is timely.
 - **Failed attempt:** Staying without that comparison. A tester showed that 4 of 4 workers then stayed on a slow node that was cut off for good.
 - **Limit:** The four uploads of the restarted node are still late: after a minority's failure, a repetition must fit into the time that is left.
-- **Still open:** If both transfers share the worker's uplink, the comparison halves the first one's rate, and it is cancelled or late: 4 of 4 uploads of 34 s with a cut of 9 s,
-  as before these changes. Keeping the first transfer regardless did not help, since the comparison had used up the margin of 6 s. Without the comparison, all were timely.
-- **Cost:** One more transfer for a probe interval.
-- **Test:** `tests/client/test_timely_transfers.py::test_upload_stays_on_a_node_without_the_log_if_a_new_one_would_be_late`
+- **Second cause:** If both transfers share the worker's uplink, the comparison halves the first one's rate. It then looked late, which counted as failed, and any
+  transfer that advanced replaced it: 4 of 4 uploads of 34 s with a cut of 9 s. Keeping the first regardless did not help, since a comparison took up to 5 s per node.
+- **Second fix:** An advancing transfer is never taken as failed, only ranked by its end. Each cause gets one comparison, of at most 2 s. In the simulation,
+  24 of 24 uploads on a node that was cut for 13 s were late before, and none is now; the comparison sends 4% more bytes instead of 15%.
+- **Cost:** One more transfer for 2 s, which takes 1 s of a full uplink.
+- **Tests:** `tests/client/test_simulated_uploads.py`, `tests/client/test_timely_transfers.py`

@@ -111,7 +111,6 @@ async def test_upload_on_a_slow_node_without_the_log_is_compared_with_another(mo
     assert counts == {"cut": 1, "other": 1}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its mean rate predicts a late end")
 async def test_upload_that_a_comparison_has_slowed_ranks_before_a_later_one():
     async def send_request(name, *arguments):
         return UploadState(3 if name == "cut" else 1, is_active=True, is_connected=name != "cut")

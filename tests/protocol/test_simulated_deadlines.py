@@ -4,7 +4,14 @@ import random
 
 import pytest
 
-from devtools.simulation.deadlines import LOG, Fault, WindowSimulation, draw_faults, list_node_names
+from devtools.simulation.deadlines import (
+    LOG,
+    MAX_ROUND_MS,
+    Fault,
+    WindowSimulation,
+    draw_faults,
+    list_node_names,
+)
 from hearthline.protocol.rounds.outages import merge_intervals
 from hearthline.protocol.rounds.windows import MAX_RETRY_PERIODS
 from tests.support.simulation import fit_parameters
@@ -152,6 +159,29 @@ def test_faults_of_two_minorities_add_up_only_if_they_overlap(
 def test_seal_waits_about_two_seconds_for_a_lost_site(action, lead_ms):
     result = run_round([Fault(action, name, DEADLINE_MS - lead_ms, 10**9) for name in NAMES[:3]])
     assert result.status.now_ms - DEADLINE_MS <= 2200
+
+
+@pytest.mark.parametrize(("fault_ms", "gap_ms"), [(4000, 2000), (6000, 6000), (12_000, 3000)])
+@pytest.mark.parametrize(
+    ("action", "targets"),
+    [("busy", NAMES[:3]), ("pause", NAMES[:3]), ("proxy", NAMES[:3]), ("kill", [LOG])],
+    ids=["flood", "pause", "queue", "log"],
+)
+def test_endless_faults_extend_each_window_by_a_bounded_time(action, targets, fault_ms, gap_ms):
+    """A queue of commits interrupts a node like a failed probe of its URL."""
+    starts_ms = range(1000, MAX_ROUND_MS, fault_ms + gap_ms)
+    faults = [Fault(action, name, ms, ms + fault_ms) for ms in starts_ms for name in targets]
+    status = WindowSimulation(PARAMETERS, 3, faults, LEADS_MS).run_until_seal().status
+
+    def compute_open_ms(start_ms, end_ms):
+        overlaps_ms = (min(end_ms, ms + fault_ms) - max(start_ms, ms) for ms in starts_ms)
+        return end_ms - start_ms - sum(max(0, overlap_ms) for overlap_ms in overlaps_ms)
+
+    commit_ms, reveal_ms = status.commit_deadline_ms, status.reveal_deadline_ms
+    assert compute_open_ms(0, commit_ms) <= WINDOW_MS + MAX_RETRY_PERIODS * FAILOVER_MS
+    retry_ms = MAX_RETRY_PERIODS * WINDOW_MS if action in ("pause", "proxy") else FAILOVER_MS
+    assert compute_open_ms(commit_ms, reveal_ms) <= WINDOW_MS + retry_ms
+    assert status.reveal_count >= 6
 
 
 def check_random_faults(seed):

@@ -66,7 +66,7 @@ class NodeRequest:
     """One running request to the node `name`."""
 
     name: str
-    last_progress_s: float = field(default_factory=time.monotonic)
+    last_progress_s: float = field(default_factory=lambda: time.monotonic())
     longest_wait_s: float = 0.0
     is_stalled: bool = False  # the next node is being tried beside it
     transfer: TransferProgress = field(default_factory=TransferProgress)

@@ -36,6 +36,7 @@ from hearthline.timing import ABANDON_TIMEOUT_S
 
 _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
 _MAX_INTERVAL_FACTOR = 5
+_COMPARISON_INTERVAL_FACTOR = 2  # two transfers may share the uplink, which costs half of that time
 _SEARCH_POLICY = FailoverPolicy(  # a further node is probed after four stall timeouts
     stall_timeout_s=MIN_PROBE_INTERVAL_S / 16,
     abandon_timeout_s=_MAX_INTERVAL_FACTOR * MIN_PROBE_INTERVAL_S,
@@ -64,10 +65,11 @@ class _Transfer:
     """The progress of the upload to the node `name`."""
 
     name: str
-    start_s: float = field(default_factory=time.monotonic)
+    start_s: float = field(default_factory=lambda: time.monotonic())
     sent_size: int = 0  # passed to the socket
     probed_size: int = 0  # at the last probe
     is_complete: bool = False  # the node answered the last probe, and had all bytes
+    lacks_log: bool = False  # at the last probe, unlike the next node
 
 
 class RevealUpload:
@@ -106,7 +108,7 @@ class RevealUpload:
         self._transfer_count = self._corruption_count = 0
         self._connection_error_count = self._duplicate_count = 0
         self._probe_latency_s = 0.0
-        self._has_compared_rates = False
+        self._comparisons: set[str | None] = set()  # their causes: a node without the log, or None
 
     async def obtain_receipt(self) -> Signed[Receipt]:
         """Return the receipt, or raise a refusal that is not retryable."""
@@ -200,7 +202,8 @@ class RevealUpload:
             ends_s = await asyncio.gather(*map(self._estimate_end_s, self._transfers.values()))
             if any(task.done() for task in tasks):
                 continue
-            if (end_s := min(ends_s)) < math.inf:
+            best = self._transfers[tasks[ends_s.index(end_s := min(ends_s))]]
+            if end_s < math.inf:
                 tasks.pop(ends_s.index(end_s))
             else:  # a slow node fails a probe like a dead one, so two stay: the newer at a tie
                 tasks = sorted(tasks, key=lambda task: self._transfers[task].sent_size)[:-2]
@@ -208,16 +211,22 @@ class RevealUpload:
                 if not self._is_irreplaceable(self._transfers[task]):
                     cancel_task(task)
                     del self._transfers[task]
-            if end_s == math.inf:
+            if end_s == math.inf or self._claim_comparison(best, end_s):
                 return
-            # If a second node is too slow as well, the cause is the sender's own link.
-            if (
-                self._deadline_s <= end_s
-                and self._has_time_to_move()
-                and not self._has_compared_rates
-            ):
-                self._has_compared_rates = True
-                return
+
+    def _claim_comparison(self, transfer: _Transfer, end_s: float) -> bool:
+        """Return whether to try another node beside `transfer`, which advances but is not safe.
+
+        Each cause gets one: if a second node is no faster, the sender's own link is the limit.
+        """
+        cause = transfer.name if transfer.lacks_log else None
+        is_hopeless = transfer.lacks_log and end_s > self._deadline_s
+        if end_s < self._deadline_s or cause in self._comparisons:
+            return False
+        if not (is_hopeless or self._has_time_to_move()):
+            return False
+        self._comparisons.add(cause)
+        return True
 
     def _is_irreplaceable(self, transfer: _Transfer) -> bool:
         """Return whether a busy node may have timely bytes of `transfer`, and new ones are late."""
@@ -240,12 +249,13 @@ class RevealUpload:
         size, now_s = state.offset if state.is_active else transfer.sent_size, time.monotonic()
         has_progressed, transfer.probed_size = size > transfer.probed_size, size
         duration_s = (now_s - transfer.start_s) * len(self._data) / max(1, size)
-        if not state.is_connected and await self._is_next_node_connected():
-            # The node may reconnect, so a timely upload stays if a new one would be late.
-            # Any other transfer that turns out to be timely then ranks before it.
-            is_needed = transfer.start_s + duration_s <= self._deadline_s < now_s + duration_s
-            is_needed &= has_progressed and size < len(self._data)
-            return self._deadline_s if is_needed else math.inf
+        transfer.lacks_log = not state.is_connected and await self._is_next_node_connected()
+        if transfer.lacks_log:
+            # The node may reconnect, so an advancing upload stays unless another is surely timely.
+            is_replaceable = now_s + duration_s + self._get_probe_interval_s() < self._deadline_s
+            if is_replaceable or not has_progressed or size == len(self._data):
+                return math.inf
+            return max(transfer.start_s + duration_s, self._deadline_s)
         if has_progressed:
             return transfer.start_s + duration_s
         # Until the receipt, the node may have the only copy.
@@ -264,6 +274,8 @@ class RevealUpload:
 
     def _get_probe_interval_s(self) -> float:
         interval_s = (self._send_by_s - time.monotonic()) / _INTERVALS_UNTIL_SEND_BY
+        if len(self._transfers) > 1:
+            interval_s = min(interval_s, _COMPARISON_INTERVAL_FACTOR * MIN_PROBE_INTERVAL_S)
         slow_count = self._transfer_count - self._connection_error_count - 1
         factor = max(1, slow_count, interval_s / MIN_PROBE_INTERVAL_S)
         factor = min(factor, _MAX_INTERVAL_FACTOR)

@@ -1,0 +1,70 @@
+"""Uploads that need most of the reveal window, with the real client under simulated faults."""
+
+import random
+
+import pytest
+
+from devtools.simulation.deadlines import LOG, Fault, WindowSimulation, list_node_names
+from devtools.simulation.storage_nodes import UPDATE_SIZE
+from tests.support.simulation import fit_parameters
+
+COMMIT_WINDOW_MS, REVEAL_WINDOW_MS, FAILOVER_MS = 5000, 60_000, 5000
+DEADLINE_MS = COMMIT_WINDOW_MS + REVEAL_WINDOW_MS
+PARAMETERS = fit_parameters(4, commit_window_ms=COMMIT_WINDOW_MS, reveal_window_ms=REVEAL_WINDOW_MS)
+NAMES = list_node_names(3)
+WORKER_COUNT = 12
+
+
+def run_uploads(faults, upload_ms, margin_ms, seed=1, max_shares=None):
+    """Return the reveals, which would end `margin_ms` before the deadline without a fault."""
+    leads_ms = [(3000, upload_ms + margin_ms)] * WORKER_COUNT
+    simulation = WindowSimulation(PARAMETERS, 3, faults, leads_ms, seed, upload_ms, max_shares)
+    result = simulation.run_until_seal()
+    assert result.status.extension_ms == 0
+    return list(result.reveals.values())
+
+
+def count_receipts(reveals):
+    return sum(reveal.is_acknowledged for reveal in reveals)
+
+
+@pytest.mark.parametrize("upload_ms", [0, 1500, 8000, 50_000])
+@pytest.mark.parametrize("margin_ms", [200, 1000, FAILOVER_MS])
+def test_upload_without_a_fault_is_timely_and_sent_once(upload_ms, margin_ms):
+    reveals = run_uploads([], upload_ms, margin_ms)
+    assert count_receipts(reveals) == WORKER_COUNT
+    assert max(reveal.sent_size for reveal in reveals) == pytest.approx(UPDATE_SIZE)
+
+
+def test_upload_that_ends_after_the_deadline_is_late():
+    assert count_receipts(run_uploads([], 8000, -200)) == 0
+
+
+@pytest.mark.parametrize("lead_ms", [38_000, 34_000, 30_000, 20_000, 12_000, 10_000])
+@pytest.mark.parametrize("target", [NAMES[0], LOG])
+def test_upload_that_fills_the_uplink_survives_a_brief_loss_of_the_log(target, lead_ms):
+    fault = Fault("log_cut", target, DEADLINE_MS - lead_ms, DEADLINE_MS - lead_ms + 9000)
+    reveals = run_uploads([fault], 34_000, FAILOVER_MS)
+    assert count_receipts(reveals) == WORKER_COUNT
+    assert any(reveal.sent_size > UPDATE_SIZE + 1 for reveal in reveals) is (target != LOG)
+
+
+@pytest.mark.parametrize("share", [0.3, 0.2, 0.01])
+def test_upload_leaves_a_slow_node_that_has_lost_the_log_for_good(share):
+    fault = Fault("log_cut", NAMES[0], DEADLINE_MS - 30_000, 10**9)
+    reveals = run_uploads([fault], 10_000, 35_000, max_shares={NAMES[0]: share})
+    assert count_receipts(reveals) == WORKER_COUNT
+
+
+def check_random_log_cut(seed):
+    rng = random.Random(seed)
+    upload_ms = rng.randint(1000, 50_000)
+    start_ms = DEADLINE_MS - rng.randint(0, upload_ms + FAILOVER_MS)
+    fault = Fault("log_cut", NAMES[0], start_ms, start_ms + rng.randint(2000, 15_000))
+    fault = fault._replace(end_ms=min(fault.end_ms, DEADLINE_MS))
+    assert count_receipts(run_uploads([fault], upload_ms, FAILOVER_MS, seed)) == WORKER_COUNT
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_random_loss_of_the_log_makes_no_upload_late(seed):
+    check_random_log_cut(seed)
