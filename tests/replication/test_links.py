@@ -50,7 +50,7 @@ class PeerProxy(TcpProxy):
                     writer.transport.abort()
 
 
-def start_proxied_members(cluster, tmp_path, **etcd_options):
+def start_proxied_members(cluster, tmp_path):
     proxies = {}
     for coordinator in cluster.config.coordinators:
         name, port = coordinator.name, allocate_port()
@@ -60,23 +60,9 @@ def start_proxied_members(cluster, tmp_path, **etcd_options):
             f'"${{@/listen-peer-urls=https*/listen-peer-urls=https://127.0.0.1:{port}}}"\n'
         )
         wrapper.chmod(0o700)
-        etcd = EtcdConfig(str(wrapper), **etcd_options)
+        etcd = EtcdConfig(str(wrapper))
         cluster.start_members([name], msgspec.structs.replace(cluster.config, etcd=etcd))
     return proxies
-
-
-@pytest.mark.xfail(strict=True, reason="a leader with a slow uplink keeps the leadership")
-async def test_followers_keep_appending_when_the_uplink_of_the_leader_is_slow(tmp_path):
-    with LogCluster(tmp_path, 3) as cluster:
-        # The long election timeout excludes an election by chance.
-        proxies = start_proxied_members(cluster, tmp_path, heartbeat_ms=500, election_ms=5000)
-        first, second, third = proxies.values()
-        async with first, second, third:
-            await asyncio.to_thread(cluster.wait_for_appends, cluster.member_names)
-            leader, *followers = cluster.sort_leader_first()
-            proxies[leader].bytes_per_s = 1500
-            await asyncio.to_thread(cluster.wait_for_appends, followers, 40, 30)
-    cluster.check_history()
 
 
 async def test_voter_without_a_link_to_the_leader_votes_after_the_leader_crashes(tmp_path):

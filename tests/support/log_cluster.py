@@ -31,7 +31,7 @@ class Observation(NamedTuple):
     leader: str | None
 
 
-async def run_log_node(config, name, directory):
+async def run_log_node(config, name, directory, record_size=200):
     configure_logging(name)
     followed = LOG_START
     async with open_configured_log(config, SECRET, name, directory / name) as log:
@@ -51,7 +51,7 @@ async def run_log_node(config, name, directory):
                         for record in await log.read_records(followed):
                             followed = record.position
                             write_observation("follow", start_s, followed)
-                    if record := await log.append_record(head, os.urandom(200)):
+                    if record := await log.append_record(head, os.urandom(record_size)):
                         write_observation("append", start_s, record.position)
 
 

@@ -15,3 +15,9 @@ ARCHIVE_DELAY_S = 2.0  # after a round's end, in which clients have the storage 
 ARCHIVE_REPAIR_INTERVAL_S = 10.0  # between comparisons of the log archive's copies
 TIMER_MARGIN_S = 0.0015  # uvloop's timers can be this early; waiting for the rest would spin
 VALIDATOR_LAUNCH_TIMEOUT_S = 20.0  # until a new pool's validators have imported torch and connected
+
+# Probes of a coordinator's uplink
+UPLINK_LAG_S = 1.0  # beyond the fastest probe so far; exceeds two retransmission timeouts in a row
+UPLINK_RECOVERY_LAG_S = 0.25  # the same after a lagging probe
+UPLINK_RECHECK_S = 5.0  # after a lagging probe, which has itself loaded the link
+UPLINK_PROBE_INTERVAL_S = 30.0  # while the log is fast

@@ -5,6 +5,7 @@ One key holds the head position, and one key per index holds a digest and a comp
 
 import asyncio
 import math
+import time
 import zlib
 from collections import deque
 from contextlib import suppress
@@ -53,7 +54,10 @@ class EtcdLog:
         self._max_election_s = MAX_ELECTION_TIMEOUT_COUNT * election_ms / 1000
         self._election_deadline = -math.inf  # until then, requests wait for a new leader
         self._leader: tuple[str | None, int] = (None, 0)
-        self._request_timeouts: set[asyncio.Timeout] = set()
+        self._election_s = election_ms / 1000
+        self._slow_request_s = -math.inf  # when `has_slow_request` last saw one
+        self._write_failure: str | None = None
+        self._request_timeouts: dict[asyncio.Timeout, float] = {}  # with the start, oldest first
         self._changed = asyncio.Event()
         self._last_read: tuple[LogPosition, asyncio.Event] | None = None  # head, and `_changed`
         self._watched: deque[KeyValue] = deque(maxlen=_WATCHED_RECORD_COUNT)
@@ -72,9 +76,21 @@ class EtcdLog:
             if self.get_leader_name() is not None:
                 self._election_deadline = asyncio.get_running_loop().time() + self._max_election_s
             self._leader = (name, term)
-            while self._request_timeouts:
-                self._request_timeouts.pop().reschedule(0)
+            self._repeat_requests()
             self._notify_readers()
+
+    def set_write_failure(self, reason: str | None) -> None:
+        """Fail appends and barriers with `reason`, or with None allow them again."""
+        if reason != self._write_failure:
+            self._write_failure = reason
+            self._repeat_requests()
+
+    def has_slow_request(self) -> bool:
+        """Return whether a running or recent request has taken half an election timeout."""
+        now_s, start_s = time.monotonic(), next(iter(self._request_timeouts.values()), math.inf)
+        if now_s - start_s > self._election_s / 2:
+            self._slow_request_s = now_s
+        return now_s - self._slow_request_s < self._max_election_s
 
     async def append_record(self, previous: LogPosition, data: bytes) -> LogRecord | None:
         record = chain_record(previous, data)
@@ -153,17 +169,25 @@ class EtcdLog:
         self._changed.set()
         self._changed = asyncio.Event()
 
-    async def _run_transaction(self, **branches: list[Request]) -> TransactionResponse:
+    def _repeat_requests(self) -> None:
+        while self._request_timeouts:
+            self._request_timeouts.popitem()[0].reschedule(0)
+
+    async def _run_transaction(
+        self, *, is_local: bool = False, **branches: list[Request]
+    ) -> TransactionResponse:
         """Run an idempotent transaction, and repeat it if the leader changes meanwhile."""
         for _ in range(_MAX_ATTEMPT_COUNT):
+            if self._write_failure is not None and not is_local:
+                raise LogUnavailableError(self._write_failure)
             await self._wait_for_leader()
             with suppress(TimeoutError):
                 async with asyncio.timeout(None) as timeout:
-                    self._request_timeouts.add(timeout)
+                    self._request_timeouts[timeout] = time.monotonic()
                     try:
                         return await self._client.run_transaction({**branches})
                     finally:
-                        self._request_timeouts.discard(timeout)
+                        self._request_timeouts.pop(timeout, None)
         raise LogUnavailableError(f"the leader changed {_MAX_ATTEMPT_COUNT} times during a request")
 
     async def _wait_for_leader(self) -> None:
@@ -209,7 +233,8 @@ class EtcdLog:
         key_range = {"key": _encode_key(first), "range_end": _encode_key(first + count)}
         read_range: Request = {"request_range": {**key_range, "serializable": True}}
         try:
-            return await self._run_transaction(success=[_READ_HEAD, read_range, *extra])
+            operations = [_READ_HEAD, read_range, *extra]
+            return await self._run_transaction(is_local=not extra, success=operations)
         except LogUnavailableError as error:
             # The gateway of etcd 3.4.16 rejects responses over 4 MiB; later ones can time out.
             is_large = "larger than max" in str(error) or isinstance(error.__cause__, TimeoutError)

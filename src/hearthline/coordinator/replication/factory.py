@@ -16,6 +16,7 @@ from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.replication.peers import PeerGroup
 from hearthline.coordinator.replication.sqlite_log import SqliteLog
 from hearthline.coordinator.replication.supervisor import MemberSupervisor
+from hearthline.coordinator.replication.uplink import UplinkMonitor
 from hearthline.pool.config import PoolConfig
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
@@ -61,11 +62,14 @@ async def _open_etcd_log(
     hosts = {LOOPBACK_HOST, *(URL(url).raw_host or "" for url in urls)}
     credentials = write_credentials(secret, hosts, directory)
     launcher = EtcdLauncher(config.etcd, own, credentials)
-    connector = aiohttp.TCPConnector(ssl=credentials.create_context(ssl.Purpose.SERVER_AUTH))
-    async with aiohttp.ClientSession(connector=connector) as session:
+    context = credentials.create_context(ssl.Purpose.SERVER_AUTH)
+    async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
         peers = PeerGroup(session, config.coordinators, own, directory)
         log = EtcdLog(peers.get_client(name), config.etcd.election_ms)
-        supervisor = MemberSupervisor(peers, launcher, log, directory, config.etcd.election_ms)
+        uplink = UplinkMonitor(peers, context, log.has_slow_request)
+        supervisor = MemberSupervisor(
+            peers, launcher, log, uplink, directory, config.etcd.election_ms
+        )
         async with (
             peers.serve_state(credentials.create_context(ssl.Purpose.CLIENT_AUTH)),
             open_task_group() as group,
@@ -73,6 +77,7 @@ async def _open_etcd_log(
             tasks = [
                 group.create_task(supervisor.supervise_member()),
                 group.create_task(log.watch_records()),
+                group.create_task(uplink.monitor_uplink()),
             ]
             yield log
             for task in tasks:

@@ -28,6 +28,8 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.service.timing import SHUTDOWN_TIMEOUT_S
 from hearthline.timing import NODE_TIMEOUT_S
 
+UPLINK_PROBE_PATH = "/v1/uplink-probe"
+
 
 class Stage(StrEnum):
     """What a supervisor's etcd member is doing."""
@@ -52,6 +54,7 @@ class PeerState(msgspec.Struct):
     reserved_term: int = 0  # the highest that any recovery has reserved; stored on the disk
     creates_cluster: bool = False  # the supervisors that this attempt reserved may start voters
     required_voter_count: int = 0  # during a recovery; the log is closed until there are as many
+    has_lagging_probes: bool = False  # its uplink to a quorum is slow; see `uplink.py`
     format_version: Literal[3] = 3
 
 
@@ -79,6 +82,7 @@ class PeerGroup:
         self.state = PeerState(
             self.state.peer_urls,
             cluster_id=self.state.cluster_id,
+            has_lagging_probes=self.state.has_lagging_probes,
             reserved_term=self.state.reserved_term,
         )
 
@@ -133,6 +137,7 @@ class PeerGroup:
         application = web.Application()
         application.router.add_get("/v1/state", self._handle_read)
         application.router.add_post("/v1/state", self._handle_reservation)
+        application.router.add_put(UPLINK_PROBE_PATH, self._discard_probe)
         runner = web.AppRunner(application, access_log=None, shutdown_timeout=SHUTDOWN_TIMEOUT_S)
         await runner.setup()
         url = get_listen_url(self.own.supervisor_url)
@@ -145,6 +150,11 @@ class PeerGroup:
             yield
         finally:
             await runner.cleanup()
+
+    async def _discard_probe(self, request: web.Request) -> web.Response:
+        with suppress(OSError):  # the sender ends a probe that lags
+            await request.read()
+        return web.Response()
 
     async def _handle_read(self, request: web.Request) -> web.Response:
         return web.Response(body=msgspec.json.encode(self.state), content_type="application/json")

@@ -7,8 +7,11 @@ running, all coordinators take part in the recovery that `recovery.py` describes
 
 import asyncio
 import logging
+import os
 import random
 import shutil
+import signal
+import time
 from contextlib import suppress
 from pathlib import Path
 
@@ -24,6 +27,7 @@ from hearthline.coordinator.replication.inspection import (
 from hearthline.coordinator.replication.log import LogUnavailableError
 from hearthline.coordinator.replication.peers import PeerGroup, PeerState, Stage
 from hearthline.coordinator.replication.placeholders import replace_unresolvable_urls
+from hearthline.coordinator.replication.uplink import UplinkMonitor
 from hearthline.coordinator.replication.wal import EMPTY_POSITION, commit_all_entries
 from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S
 from hearthline.pool.files import write_atomically
@@ -32,6 +36,7 @@ from hearthline.timing import POLL_INTERVAL_S
 _logger = logging.getLogger(__name__)
 
 DATA_LOSS_MARKER = "accept-data-loss"
+SLOW_UPLINK_REASON = "its uplink is far slower than those of the other coordinators"
 _PROBE_FILE = "write-probe"
 _MIN_FREE_SIZE = 256 * 2**20  # etcd reuses free pages, so only a large excess is defragmented
 _MAX_BACKOFF_EXPONENT = 5
@@ -46,12 +51,14 @@ class MemberSupervisor:
         peers: PeerGroup,
         launcher: EtcdLauncher,
         log: EtcdLog,
+        uplink: UplinkMonitor,
         directory: Path,
         election_ms: int,
     ) -> None:
         self._peers = peers
         self._launcher = launcher
         self._log = log
+        self._uplink = uplink
         self._directory = directory
         self._client = peers.get_client(peers.own.name)
         self._election_s = election_ms / 1000
@@ -197,6 +204,7 @@ class MemberSupervisor:
                 tasks.create_task(self._follow_leader())
                 tasks.create_task(self._stop_when_stalled())
                 tasks.create_task(self._maintain_member(directory))
+                tasks.create_task(self._yield_while_slow(process))
                 raise LogUnavailableError(f"etcd exited with status {await process.wait()}")
         finally:
             self._leader = (0, 0)
@@ -266,6 +274,42 @@ class MemberSupervisor:
                 if not has_quorum or await membership.is_rejoin_useful(self._peers, states):
                     raise LogUnavailableError(f"the member had no leader for {stalled_s:.0f} s")
                 stalled_s = 0.0
+
+    async def _yield_while_slow(self, process: asyncio.subprocess.Process) -> None:
+        """While the uplink is slow, leave the clients and the leadership to the other members.
+
+        The member keeps its vote. A leader is paused until the others have elected a successor,
+        since etcd's own handover needs the slow link.
+        """
+        pause_s = 2 * MAX_ELECTION_TIMEOUT_COUNT * self._election_s  # queued heartbeats drain first
+        pause_count, next_pause_s = 0, 0.0
+        while True:
+            await asyncio.sleep(POLL_INTERVAL_S)
+            leader_name, is_slow = self._log.get_leader_name(), self._uplink.is_slow
+            if leader_name != self._peers.own.name:
+                pause_count = 0 if leader_name else pause_count
+                self._log.set_write_failure(SLOW_UPLINK_REASON if is_slow else None)
+            elif is_slow and self._log.has_slow_request() and time.monotonic() > next_pause_s:
+                _logger.warning("giving up the leadership: %s", SLOW_UPLINK_REASON)
+                self._log.set_write_failure(SLOW_UPLINK_REASON)
+                with suppress(ProcessLookupError):
+                    os.kill(process.pid, signal.SIGSTOP)
+                    with suppress(TimeoutError):
+                        await asyncio.wait_for(self._wait_for_successor(), pause_s)
+                    os.kill(process.pid, signal.SIGCONT)
+                await asyncio.sleep(2 * self._election_s)  # until it has learned of its successor
+                pause_count = min(pause_count + 1, _MAX_BACKOFF_EXPONENT)
+                next_pause_s = time.monotonic() + pause_s * 2 ** (pause_count - 1)
+            else:
+                self._log.set_write_failure(None)
+
+    async def _wait_for_successor(self) -> None:
+        term = self._peers.state.leader_term
+        while not any(
+            state.leader_name and state.leader_term > term
+            for state in (await self._peers.fetch_states()).values()
+        ):
+            await asyncio.sleep(self._election_s)
 
     async def _maintain_member(self, directory: Path) -> None:
         while True:
