@@ -96,6 +96,7 @@ class NodeHealth:
     def __init__(self) -> None:
         self.down_names: frozenset[str] = frozenset()
         self.slow_names: frozenset[str] = frozenset()  # as the log has them
+        self.cut_names: frozenset[str] = frozenset()  # reachable only through a coordinator
         self.rates = RateHistory(DEFAULT_PARAMETERS.storage_bytes_per_s)
         self.last_warning_s = -math.inf
         self._retry_tokens = _MAX_RETRY_TOKENS
@@ -104,8 +105,8 @@ class NodeHealth:
 
     @property
     def avoided_names(self) -> frozenset[str]:
-        """The nodes that are down or slow, which get no new work."""
-        return self.down_names | self.slow_names
+        """The nodes that are down, slow or cut off, which get no new work."""
+        return self.down_names | self.slow_names | self.cut_names
 
     def adopt_status(self, status: Status) -> None:
         """Take the down and the slow nodes from `status`."""
@@ -151,13 +152,18 @@ class NodeHealth:
         return True
 
     def sort_nodes(self, names: Iterable[str]) -> list[str]:
-        """Return the distinct `names` in order, with suspected, slow and down nodes last."""
+        """Return the distinct `names`, stably sorted by `get_rank`."""
         return sorted(dict.fromkeys(names), key=self.get_rank)
 
-    def get_rank(self, name: str) -> tuple[bool, bool, bool]:
-        """Return whether the node `name` is down, whether it is slow, and whether suspected."""
+    def get_rank(self, name: str) -> tuple[bool, ...]:
+        """Return whether the node `name` is down, slow, cut off, and suspected."""
         is_suspected = self._suspected_until.get(name, 0) > time.monotonic()
-        return name in self.down_names, name in self.slow_names, is_suspected
+        return (
+            name in self.down_names,
+            name in self.slow_names,
+            name in self.cut_names,
+            is_suspected,
+        )
 
 
 class FailoverOperation(Generic[ResultT]):

@@ -1,6 +1,6 @@
 """The part of a coordinator client that follows the pool's status and time."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Mapping
 from typing import Literal, Self, TypeVar
 
 import aiohttp
@@ -72,6 +72,18 @@ class StatusClient:
     def has_streams(self) -> bool:
         """Whether the coordinators have accepted this client's streams."""
         return self._transport.streams is not None and self._transport.streams.is_accepted
+
+    @property
+    def stream_headers(self) -> Mapping[str, str]:
+        """The credentials of this client's streams, which also admit it to a relay."""
+        return self._transport.streams.headers if self._transport.streams else {}
+
+    def list_relay_urls(self) -> list[str]:
+        """Return the coordinators that relay this client's reads from storage nodes."""
+        streams = self._transport.streams
+        if streams is None:
+            return []
+        return streams.list_available_urls() if streams.is_accepted else list(self.urls)
 
     def add_urls(self, urls: Iterable[str]) -> None:
         """Also use the coordinators at `urls`."""

@@ -3,8 +3,10 @@
 import asyncio
 import contextlib
 import os
+import re
 import sys
 from collections.abc import AsyncGenerator, AsyncIterator, Iterable
+from functools import partial
 from http import HTTPStatus
 from pathlib import Path
 from typing import Any, Self, TypeVar
@@ -14,9 +16,11 @@ import msgspec
 import numpy as np
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import NodeHealth, NodeRequest
+from hearthline.client.failover import REQUEST_ERRORS, NodeHealth, NodeRequest
 from hearthline.client.retries import SYSTEM_RANDOM
+from hearthline.client.routes import RoutedRequest, RouteTable
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
+from hearthline.client.wire import RELAY_PATH
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -33,6 +37,8 @@ NODE_HEADER = "Hearthline-Node"  # the node for which a request with the peer to
 HEALTH_DETAILS_PATH = "/healthz/details"  # the fields of `/healthz`, even if the disk is faulty
 CHUNK_SIZE = 2**19
 
+_RELAYED_REQUEST_PATTERN = re.compile(r"GET /v1/blobs/\w+|POST /v1/blobs/\w+/items")
+
 
 class StorageTransport:
     """Addresses storage nodes by name. It closes the HTTP session unless one is supplied."""
@@ -44,6 +50,7 @@ class StorageTransport:
         session: aiohttp.ClientSession | None,
     ) -> None:
         self.health = NodeHealth()
+        self.routes = RouteTable(self.health, self._probe_route, self._list_neighbors)
         self.peer_token = peer_token
         self.site: str | None = None  # the nearest one, once it is known
         self.warm_names: set[str] = set()  # to which connections are past TCP's slow start
@@ -52,12 +59,14 @@ class StorageTransport:
         self._owns_session = session is None
         self.round_number = 0  # of the latest status
         self._storage_version: int | None = None
+        self._coordinator: CoordinatorClient | None = None
         self.set_nodes(nodes)
 
     async def __aenter__(self) -> Self:
         return self
 
     async def __aexit__(self, *_: object) -> None:
+        self.routes.close()
         if self._owns_session and self._session is not None:
             await self._session.close()
 
@@ -74,7 +83,8 @@ class StorageTransport:
             if nodes := (await coordinator_client.get_pool()).storage_nodes:
                 self.set_nodes(nodes)
             self._storage_version = status.storage_version
-        self.round_number = status.round_number
+        self.round_number, self._coordinator = status.round_number, coordinator_client
+        self.routes.list_relay_urls = coordinator_client.list_relay_urls
         self.health.adopt_status(status)
 
     def set_declared_rate(self, parameters: Parameters, client_count: int = 1) -> None:
@@ -110,21 +120,72 @@ class StorageTransport:
         headers: dict[str, str] | None = None,
         **options: Any,
     ) -> AsyncIterator[aiohttp.ClientResponse]:
+        """Yield the successful response of the node `name`. A read may go through a coordinator."""
+        is_read = _RELAYED_REQUEST_PATTERN.fullmatch(f"{method} {path}")
+        while True:
+            if (relay_url := self.routes.relay_urls.get(name)) and not is_read:
+                raise RefusedError(ErrorCode.UNAVAILABLE, f"the route to {name} is cut")
+            scope = asyncio.timeout(None)
+            request = RoutedRequest(partial(scope.reschedule, 0))
+            with self.routes.track_request(name, request):
+                try:
+                    async with scope:
+                        response = await self._start_request(
+                            name, relay_url, method, path, headers, **options
+                        )
+                except (aiohttp.ClientError, OSError):
+                    if request.is_interrupted and is_read:
+                        continue
+                    self.routes.start_check(name)
+                    raise
+                request.is_answered, request.interrupt = True, response.close
+                async with response:
+                    if relay_url is None:
+                        self.routes.record_response(name)
+                    elif response.status == HTTPStatus.UNAUTHORIZED:
+                        raise RefusedError(ErrorCode.UNAVAILABLE, f"{relay_url} refuses to relay")
+                    if not response.ok:
+                        await read_response(response)
+                    yield response
+                    return
+
+    async def _start_request(
+        self,
+        name: str,
+        relay_url: str | None,
+        method: str,
+        path: str,
+        headers: dict[str, str] | None = None,
+        **options: Any,
+    ) -> aiohttp.ClientResponse:
         url = self.urls.get(name)
         if url is None:
             raise RefusedError(ErrorCode.NOT_FOUND, f"storage node {name} has left the pool")
         if self._session is None:
             self._session = create_session()
         options.setdefault("timeout", aiohttp.ClientTimeout())
-        headers = build_authorization_headers(self.peer_token) | (headers or {})
-        if self.peer_token is not None:
-            headers[NODE_HEADER] = name
-        async with self._session.request(
-            method, url + path, headers=headers, **options
-        ) as response:
-            if not response.ok:
-                await read_response(response)
-            yield response
+        credentials = build_authorization_headers(self.peer_token)
+        if relay_url is not None and self._coordinator is not None:
+            url = relay_url + RELAY_PATH.format(name=name)
+            credentials = dict(self._coordinator.stream_headers)
+        elif self.peer_token is not None:
+            credentials[NODE_HEADER] = name
+        headers = credentials | (headers or {})
+        return await self._session.request(method, url + path, headers=headers, **options)
+
+    async def _probe_route(self, name: str, relay_url: str | None) -> bool:
+        with contextlib.suppress(*REQUEST_ERRORS):
+            response = await self._start_request(name, relay_url, "GET", HEALTH_DETAILS_PATH)
+            async with response:
+                await response.read()
+                return response.ok or relay_url is None
+        return False
+
+    def _list_neighbors(self, name: str) -> list[str]:
+        sites = self.placement.sites
+        if not sites.get(name):  # nothing is known about the other nodes' routes
+            return [name] if name in sites else []
+        return [other for other, site in sites.items() if site == sites[name]]
 
     async def _stream_body(
         self, name: str, path: str, query: dict[str, str], offset: int = 0, end: int | None = None

@@ -140,7 +140,7 @@ class StreamGroup:
         self.is_accepted = False
         self.close_count = 0  # of streams that were open
         self._session = session
-        self._headers = headers
+        self.headers = headers
         self._streams: dict[str, _Stream] = {}
         self._active = _Stream(())
         self._call_ids = itertools.count()
@@ -153,6 +153,11 @@ class StreamGroup:
     def is_connected(self) -> bool:
         """Whether a coordinator with a quorum sends keepalives."""
         return self._active.is_responsive(time.monotonic() - STREAM_IDLE_INTERVAL_S / 2)
+
+    def list_available_urls(self) -> list[str]:
+        """Return the URL of each open stream whose coordinator last reported a quorum."""
+        streams = self._streams.values()
+        return [stream.urls[0].rstrip("/") for stream in streams if stream.failure is None]
 
     def add_coordinator(self, urls: Sequence[str]) -> None:
         """Keep a stream to the first reachable of `urls`, unless the last is already known."""
@@ -281,7 +286,7 @@ class StreamGroup:
         async with asyncio.timeout(STREAM_IDLE_INTERVAL_S):
             socket = await self._session.ws_connect(
                 stream.urls[0].rstrip("/") + STREAM_PATH,
-                headers=self._headers,
+                headers=self.headers,
                 timeout=_SOCKET_TIMEOUT,
                 max_msg_size=0,
             )

@@ -23,6 +23,7 @@ SIGNATURE_HEADER = "Hearthline-Signature"  # of a `FeedRequest`
 CREDENTIAL_HEADER = "Hearthline-Credential"  # a `Signed[FeedRequest]`, which opens a stream
 ARCHIVED_PATH = "/internal/v1/archived"
 STREAM_PATH = "/v1/stream"
+RELAY_PATH = "/v1/relays/{name}"  # precedes the path of a read from the storage node `name`
 FRAME_SIZE = 2**16  # a `CallFrame` ends with the call that reaches this size
 MAX_CALLS_PER_FRAME = 256
 MAX_PAGE_SIZE = 1000

@@ -39,6 +39,7 @@ class Coordinator:
         self.held_out = HeldOutStore(pool.held_out_directory, peers)
         self.tokens = TokenTable(pool, replica)
         self.stream_counts: Counter[str] = Counter()  # by key or principal
+        self.relay_counts: Counter[str] = Counter()  # the same, of running relays
         self.poll_expiries_s: dict[PublicKey, float] = {}  # of staked keys without a stream
         self.heartbeats = HeartbeatTable()
         self.response_cache = TaskCache[Raw](capacity=16)

@@ -37,6 +37,23 @@ _FRAME_DECODER = msgspec.msgpack.Decoder(CallFrame)
 _logger = logging.getLogger(__name__)
 
 
+def authenticate_validator(coordinator: Coordinator, request: web.Request) -> str:
+    """Return the staked key whose credential `request` has, or refuse it."""
+    if CREDENTIAL_HEADER not in request.headers:
+        coordinator.reader.require_available()  # the token may not be applied here yet
+        message = f"this endpoint requires a token or the header {CREDENTIAL_HEADER}"
+        raise RefusedError(ErrorCode.UNAUTHORIZED, message)
+    credential = decode_message(request.headers[CREDENTIAL_HEADER], Signed[FeedRequest])
+    key, round_number = credential.key, credential.body.round_number
+    check_feed_signature(coordinator.pool.pool_id, round_number, key, credential.signature)
+    pool = coordinator.replica.machine.pool
+    stake = pool.stakes.get(key)
+    if stake is None or (stake.release_round or math.inf) <= pool.final_round_number:
+        coordinator.reader.require_available()
+        raise RefusedError(ErrorCode.UNAUTHORIZED, f"key {key} has no stake")
+    return key
+
+
 class StreamServer:
     """Accepts streams that show a token or the signature of a staked key."""
 
@@ -114,20 +131,7 @@ class StreamServer:
             return Reply(call.id, b"", Refusal(ErrorCode.UNAVAILABLE, "internal server error"))
 
     def _admit_validator(self, request: web.Request) -> str:
-        if CREDENTIAL_HEADER not in request.headers:
-            self._coordinator.reader.require_available()  # the token may not be applied here yet
-            message = f"a stream requires a token or the header {CREDENTIAL_HEADER}"
-            raise RefusedError(ErrorCode.UNAUTHORIZED, message)
-        credential = decode_message(request.headers[CREDENTIAL_HEADER], Signed[FeedRequest])
-        key, round_number = credential.key, credential.body.round_number
-        check_feed_signature(
-            self._coordinator.pool.pool_id, round_number, key, credential.signature
-        )
-        pool = self._coordinator.replica.machine.pool
-        stake = pool.stakes.get(key)
-        if stake is None or (stake.release_round or math.inf) <= pool.final_round_number:
-            self._coordinator.reader.require_available()
-            raise RefusedError(ErrorCode.UNAUTHORIZED, f"key {key} has no stake")
+        key = authenticate_validator(self._coordinator, request)
         if self._stream_counts[key] >= MAX_STREAMS_PER_KEY:
             raise RefusedError(ErrorCode.OVERLOADED, f"key {key} has {MAX_STREAMS_PER_KEY} streams")
         if connection := find_connection(request.transport):

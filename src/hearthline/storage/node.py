@@ -413,6 +413,7 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         stack.push_async_callback(coordinator.close)
         peers = StorageClient(nodes, session=session, timeout_s=0)
         peers.site = addresses.site
+        stack.callback(peers.routes.close)
         context = NodeContext(pool, name, store, coordinator, peers)
         stack.push_async_callback(context.cancel_tasks)
         server = StorageServer(context, bucket)

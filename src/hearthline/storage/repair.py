@@ -253,7 +253,7 @@ class Repairer:
                     await self._replicator.copy_blob(blob, location, [name])
                 return True
 
-            if name in peers.health.slow_names:  # its copies would delay all other repairs
+            if name in peers.health.avoided_names:  # its copies would delay all other repairs
                 return False
             try:
                 blobs = await self._find_missing_blobs(name, location, blobs_by_node[name])

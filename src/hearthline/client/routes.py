@@ -1,0 +1,155 @@
+"""Finds the storage nodes that a client reaches only through a coordinator, as in a cut of sites.
+
+A node is *cut off* if it answers several probes through a coordinator, and meanwhile no direct
+request. A dead or overloaded node answers neither, so it adds no load to the coordinators.
+See journal/site-cuts.md.
+"""
+
+import asyncio
+import contextlib
+import logging
+import time
+from collections import defaultdict
+from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass, field
+
+from hearthline.client.failover import NodeHealth, cancel_task
+from hearthline.client.retries import SYSTEM_RANDOM
+from hearthline.timing import CHECK_INTERVAL_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
+
+_CONFIRMATION_COUNT = 3  # of probes through a coordinator
+_CONFIRMATION_GAP_S = STALL_TIMEOUT_S / 2  # before each; the direct probe may need a handshake
+
+_logger = logging.getLogger(__name__)
+
+
+@dataclass(eq=False)
+class RoutedRequest:
+    """A running request. `interrupt` is called when its route turns out to be broken."""
+
+    interrupt: Callable[[], None]
+    is_interrupted: bool = False
+    is_answered: bool = False
+    start_s: float = field(default_factory=time.monotonic)
+
+
+class RouteTable:
+    """The coordinator through which a client reads from each node that is cut off.
+
+    `send_probe` takes a node and a coordinator's URL, or None for the direct route, and returns
+    whether the node answered. `list_neighbors` returns the nodes of a node's site.
+    """
+
+    def __init__(
+        self,
+        health: NodeHealth,
+        send_probe: Callable[[str, str | None], Awaitable[bool]],
+        list_neighbors: Callable[[str], list[str]],
+    ) -> None:
+        self.list_relay_urls: Callable[[], list[str]] = list
+        self.relay_urls: dict[str, str] = {}  # by node
+        self._health = health
+        self._send_probe = send_probe
+        self._list_neighbors = list_neighbors
+        self._requests: dict[str, set[RoutedRequest]] = defaultdict(set)
+        self._response_counts: dict[str, int] = defaultdict(int)  # on the direct route
+        self._checks: dict[str, asyncio.Task[None]] = {}
+
+    def close(self) -> None:
+        """Stop all checks."""
+        self.list_relay_urls = list
+        for task in self._checks.values():
+            cancel_task(task)
+
+    @contextlib.contextmanager
+    def track_request(self, name: str, request: RoutedRequest) -> Iterator[None]:
+        """Check the route to `name` if `request` stays unanswered while the block runs."""
+
+        def check_if_unanswered() -> None:
+            if not request.is_answered:
+                self.start_check(name)
+
+        timer = asyncio.get_running_loop().call_later(STALL_TIMEOUT_S, check_if_unanswered)
+        self._requests[name].add(request)
+        try:
+            yield
+        finally:
+            timer.cancel()
+            self._requests[name].remove(request)
+
+    def record_response(self, name: str) -> None:
+        """Record that `name` has answered on the direct route."""
+        self._response_counts[name] += 1
+        self._set_route(name, None)
+
+    def start_check(self, name: str) -> None:
+        """Compare the routes to `name` in the background, unless that is under way."""
+        if name not in self._checks and self._may_be_cut_off(name):
+            self._checks[name] = task = asyncio.create_task(self._check_routes(name))
+            task.add_done_callback(lambda _: self._checks.pop(name))
+
+    def _may_be_cut_off(self, name: str) -> bool:
+        is_up = name not in self._health.down_names and name in self._list_neighbors(name)
+        return is_up and bool(self.list_relay_urls())
+
+    def _has_overdue_request(self, name: str) -> bool:
+        start_s = time.monotonic() - STALL_TIMEOUT_S
+        return any(not item.is_answered and item.start_s < start_s for item in self._requests[name])
+
+    async def _check_routes(self, name: str) -> None:
+        """Run while the node is cut off, or a request waits for it."""
+        while self._may_be_cut_off(name):
+            response_count = self._response_counts[name]
+            probe = asyncio.create_task(self._run_probe(name, None, RESEND_TIMEOUT_S))
+            try:
+                if name not in self.relay_urls or self._has_overdue_request(name):
+                    self._set_route(name, await self._find_relay(name, response_count))
+                await probe
+            finally:
+                cancel_task(probe)
+            await asyncio.sleep(CHECK_INTERVAL_S)
+            if not (name in self.relay_urls or self._has_overdue_request(name)):
+                return
+        self._set_route(name, None)
+
+    async def _find_relay(self, name: str, response_count: int) -> str | None:
+        """Return a coordinator that reaches `name`, unless a direct response arrives first."""
+        urls = self.list_relay_urls()
+        urls = SYSTEM_RANDOM.sample(urls, len(urls))
+        urls.sort(key=lambda url: url != self.relay_urls.get(name))
+        answer_count = 0
+        while urls:
+            await asyncio.sleep(_CONFIRMATION_GAP_S)
+            if self._response_counts[name] != response_count:
+                break
+            if not await self._run_probe(name, urls[0], 2 * STALL_TIMEOUT_S):
+                del urls[0]
+            elif (answer_count := answer_count + 1) >= _CONFIRMATION_COUNT:
+                return urls[0] if self._response_counts[name] == response_count else None
+            elif name not in self.relay_urls:  # a cut usually separates whole sites
+                for neighbor in self._list_neighbors(name):
+                    self.start_check(neighbor)
+        return None
+
+    async def _run_probe(self, name: str, relay_url: str | None, timeout_s: float) -> bool:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                has_answered = await self._send_probe(name, relay_url)
+            if has_answered and relay_url is None:
+                self.record_response(name)
+            return has_answered
+        return False
+
+    def _set_route(self, name: str, relay_url: str | None) -> None:
+        if relay_url == self.relay_urls.get(name):
+            return
+        if relay_url is None:
+            del self.relay_urls[name]
+        else:
+            _logger.warning("%s answers only through the coordinator %s", name, relay_url)
+            self.relay_urls[name] = relay_url
+            for request in self._requests[name]:
+                if not request.is_interrupted:
+                    request.is_interrupted = True
+                    request.interrupt()
+        self._health.cut_names = frozenset(self.relay_urls)
