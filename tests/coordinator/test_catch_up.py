@@ -30,11 +30,15 @@ class ScriptedPeers:
     def __init__(self):
         self.urls = {"first": "", "second": ""}
         self.snapshots = dict.fromkeys(self.urls, Snapshot(None, [], []))
+        self.slow_name = None
 
     async def fetch_durable_indexes(self):
         return {name: len(item.records) for name, item in self.snapshots.items() if item}
 
-    async def send_request(self, name, path, timeout_s):
+    async def send_request(self, name, path, timeout_s, record_bytes=None):
+        while name == self.slow_name:
+            record_bytes(100, 10**9)
+            await asyncio.sleep(0.01)
         if self.snapshots[name] is None:
             raise RefusedError(ErrorCode.UNAVAILABLE, f"peer {name} did not answer")
         return msgspec.msgpack.encode(self.snapshots[name])
@@ -78,7 +82,7 @@ async def test_replica_catches_up_although_the_log_is_trimmed_during_each_snapsh
         await asyncio.sleep(0.3)
         await node.log.trim_records(len(records))
 
-    async def send_slow_snapshot(name, path, timeout_s):
+    async def send_slow_snapshot(name, path, timeout_s, record_bytes):
         nonlocal snapshot_count
         data, snapshot_count = (
             msgspec.msgpack.encode(node.peers.snapshots[name]),
@@ -167,4 +171,13 @@ async def test_snapshot_of_a_peer_that_has_just_lost_its_disk_is_no_divergence(n
 
     node.peers.fetch_durable_indexes = fetch_outdated_indexes
     await restore_from_peers(node.replica, node.peers)
+    assert node.replica.position == records[-1].position
+
+
+async def test_snapshot_that_trickles_is_taken_from_the_next_peer(node):
+    node.tasks.append(asyncio.create_task(node.replica.database.run_flushes()))
+    records = [await append_peer_record(node) for _ in range(2)]
+    node.peers.snapshots = dict.fromkeys(node.peers.urls, Snapshot(None, records, []))
+    node.peers.slow_name = "first"
+    await asyncio.wait_for(restore_from_peers(node.replica, node.peers), 120)
     assert node.replica.position == records[-1].position

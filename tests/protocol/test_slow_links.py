@@ -71,7 +71,15 @@ def test_mean_of_a_slow_node_is_replaced():
     assert pool.machine.get_status().mean == mean
 
 
-def test_delayed_round_names_the_slow_node_instead_of_the_validators():
+@pytest.mark.parametrize(
+    ("entry", "expected"),
+    [
+        (SlowLinksEntry("storage-0", ("storage-1", "storage-2")), "slow: storage-0. The link"),
+        (SlowLinksEntry("storage-0", (), has_slow_disk=True), "slow: storage-0. The disk"),
+        (SlowLinksEntry("storage-0", (), cut_peers=("storage-1",)), "cut: storage-0 and storage-1"),
+    ],
+)
+def test_delayed_round_names_the_storage_fault_instead_of_the_validators(entry, expected):
     pool = create_pool(7)
     pool.is_entry_lost = lambda entry: isinstance(entry, ReportEntry)
     pool.start_round(world.build_keys("worker", 8))
@@ -80,6 +88,24 @@ def test_delayed_round_names_the_slow_node_instead_of_the_validators():
         return " ".join(list_errors(pool.machine, pool.machine.get_status()))
 
     run_until(pool, lambda: "validators have not answered" in describe_errors())
-    report_slow_node(pool)
-    assert "Storage slow: storage-0." in describe_errors()
+    apply_entry(pool.machine, entry)
+    assert expected in describe_errors()
     assert "validators have not answered" not in describe_errors()
+
+
+@pytest.mark.parametrize(("slow_names", "expected"), [("a", "a"), ("ab", "")])
+def test_slow_disks_are_named_only_in_a_minority(slow_names, expected):
+    links, nodes = SlowLinks(), tuple(StorageNode(name, "http://node") for name in "abc")
+    for name in slow_names:
+        links.process_report(SlowLinksEntry(name, (), has_slow_disk=True), 0)
+    assert links.get_slow_nodes(nodes, 0) == tuple(expected)
+
+
+def test_cut_names_its_sites_or_within_a_site_its_nodes():
+    links = SlowLinks()
+    nodes = tuple(StorageNode(name, "http://node", site=name[0]) for name in ("a0", "a1", "b0"))
+    for name, cut_peers in (("a0", ("b0", "a1", "c0")), ("b0", ("a0", "a1")), ("c0", ("a0",))):
+        links.process_report(SlowLinksEntry(name, (), cut_peers=cut_peers), 0)
+    assert links.list_cuts(nodes, 0) == [("a", "b"), ("a0", "a1")]
+    assert links.get_slow_nodes(nodes, 0) == ()
+    assert links.list_cuts(nodes, REPORT_LIFETIME_MS) == []

@@ -61,7 +61,8 @@ def test_busy_link_sends_no_probe(monkeypatch):
         "net_io_counters",
         lambda pernic: {"eth0": SimpleNamespace(bytes_sent=sent_size)},
     )
-    monitor, sizes = link_probes.LinkMonitor(SimpleNamespace(parameters=Parameters())), []
+    context = SimpleNamespace(parameters=Parameters(), store=SimpleNamespace(disk=None))
+    monitor, sizes = link_probes.LinkMonitor(context), []
     for time_s, sent_size in enumerate([0, 10**6, 10**8]):  # noqa: B007
         sizes.append(len(monitor.build_response().body))
     assert sizes == [500_000, 500_000, 0]

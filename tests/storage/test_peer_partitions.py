@@ -83,6 +83,12 @@ async def test_round_is_final_although_its_sums_are_on_a_node_that_is_cut_off(tm
         for name in cluster.names[1:]:
             await wait_until(lambda name=name: name in cluster.list_holders(header.model))
 
+        async def is_cut_reported():
+            alerts = await cluster.coordinator.send_request("/v1/alerts", list)
+            return "Storage cut: storage-0 and storage-" in str(alerts)
+
+        await wait_until(is_cut_reported)
+
 
 async def test_coordinator_relays_only_for_staked_keys_and_tokens(tmp_path):
     async with run_cluster(tmp_path, 1) as cluster:

@@ -8,6 +8,8 @@ from pathlib import Path
 
 from hearthline.local.storage import run_storage_process
 
+SLOW_DISK_DELAY_S = 3  # less than that of a disk that hangs
+
 
 def start_faulty_storage(processes, name):
     target = f"{__name__}:run_faulty_storage"
@@ -35,6 +37,8 @@ def run_faulty_storage(pool, name):
         path = f"/proc/self/fd/{descriptor}"
         while has_fault("block-fsync", path):
             time.sleep(0.02)
+        if has_fault("slow-fsync", path):
+            time.sleep(SLOW_DISK_DELAY_S)
         if is_single := has_fault("fail-one-fsync", path):
             (pool.path / f"{name}.fail-one-fsync").unlink()
         if is_single or has_fault("fail-fsync", path):
@@ -47,6 +51,8 @@ def run_faulty_storage(pool, name):
         return pread(descriptor, *arguments)
 
     def open_file(path, mode="r", *arguments, **options):
+        if mode == "rb" and has_fault("slow-read", path):
+            time.sleep(SLOW_DISK_DELAY_S)
         if mode == "rb" and has_fault("fail-read", path):
             raise OSError(errno.EIO, os.strerror(errno.EIO))
         if mode == "rb" and has_fault("deny-read", path):

@@ -11,7 +11,7 @@ import msgspec
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.heartbeats import ValidatorStates
-from hearthline.coordinator.monitoring import describe_failure
+from hearthline.coordinator.monitoring import describe_failure, get_peer_failures
 from hearthline.coordinator.pool_api import read_signed_header
 from hearthline.coordinator.storage_probes import is_blob_lost
 from hearthline.coordinator.timing import VALIDATOR_LAUNCH_TIMEOUT_S
@@ -50,13 +50,13 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
 
     async def encode_alerts() -> msgspec.Raw:
         machine = coordinator.replica.machine
-        errors, states, is_model_lost = await asyncio.gather(
-            _list_peer_failures(coordinator),
+        states, is_model_lost = await asyncio.gather(
             fetch_validator_states(coordinator),
             is_blob_lost(coordinator, machine.get_status().model),
         )
+        errors = sorted(get_peer_failures(coordinator).values())
         if failure := describe_failure(coordinator):
-            errors.append(f"Coordinator {coordinator.name} is unavailable: {failure}.")
+            errors.append(f"The coordinator that answers is unavailable: {failure}.")
         if failure := coordinator.archiver.failure:
             errors.append(f"Rounds and commands wait for the log archive: {failure}.")
         if is_model_lost:
@@ -92,24 +92,6 @@ async def _describe_last_fallback(coordinator: Coordinator) -> str | None:
     return None
 
 
-async def _list_peer_failures(coordinator: Coordinator) -> list[str]:
-    """Describe each other coordinator that does not answer, or whose health check fails."""
-    peers = coordinator.peers
-    peer_indexes = await peers.fetch_durable_indexes()
-
-    async def describe_peer(name: str) -> str | None:
-        if name not in peer_indexes:
-            return f"{name} does not answer {coordinator.name}. Restart it, or fix its link"
-        try:
-            await peers.send_request(name, "/healthz", LOG_TIMEOUT_S)
-        except RefusedError as error:
-            return f"{name} is unavailable: {error.refusal.message}"
-        return None
-
-    failures = await asyncio.gather(*map(describe_peer, sorted(peers.urls)))
-    return [f"Coordinator {failure}." for failure in failures if failure]
-
-
 def _describe_disconnected_validators(
     machine: StateMachine, status: Status, states: ValidatorStates
 ) -> Iterator[str]:
@@ -140,12 +122,23 @@ def list_errors(
     machine: StateMachine, status: Status, starting_keys: Container[PublicKey] = ()
 ) -> Iterator[str]:
     """Yield what stops rounds or removes redundancy, apart from unreachable coordinators."""
-    if names := ", ".join(status.down_storage_nodes):
-        yield f"Storage down: {names}. Restart them, or run `hearthline pool remove-storage`."
-    if names := ", ".join(status.slow_storage_nodes):
+    if text := ", ".join(status.down_storage_nodes):
+        yield f"Storage down: {text}. Restart them, or run `hearthline pool remove-storage`."
+    links, now_ms = machine.pool.slow_links, machine.time_ms
+    disk_names = {entry.node for entry in links.list_reports(now_ms) if entry.has_slow_disk}
+    for cause, names in (
+        ("link is far below storage_bytes_per_s", set(status.slow_storage_nodes) - disk_names),
+        ("disk is far slower than the others", set(status.slow_storage_nodes) & disk_names),
+    ):
+        if names:
+            yield (
+                f"Storage slow: {', '.join(sorted(names))}. The {cause}, so the pool avoids "
+                "these nodes. Repair it, or run `hearthline pool remove-storage`."
+            )
+    for first, second in (cuts := links.list_cuts(machine.pool.storage_nodes, now_ms)):
         yield (
-            f"Storage slow: {names}. The link is far below storage_bytes_per_s, so the pool avoids "
-            "these nodes. Repair it, or run `hearthline pool remove-storage`."
+            f"Storage cut: {first} and {second} reach each other only through the coordinators, "
+            "which relay their reads. Repair the route."
         )
     margin_ms = _DELAY_TIMEOUT_COUNT * machine.parameters.task_timeout_ms
     if machine.committees and (machine.overdue_ms or 0) > -margin_ms:
@@ -155,7 +148,7 @@ def list_errors(
             key for key in _list_awaited_validators(registry, status) if key not in starting_keys
         ]
         # Validators may only be waiting for their inputs.
-        if status.reveal_count and keys and not status.slow_storage_nodes:
+        if status.reveal_count and keys and not (status.slow_storage_nodes or cuts):
             text = _describe_validators(keys, len(registry.keys), "have not answered")
             yield f"{text} {_RESTART_ADVICE}"
     if status.is_overdue:

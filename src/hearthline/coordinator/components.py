@@ -10,6 +10,7 @@ from hearthline.coordinator.heartbeats import HeartbeatTable
 from hearthline.coordinator.held_out_store import HeldOutStore
 from hearthline.coordinator.log_archiver import LogArchiver
 from hearthline.coordinator.log_reader import LogReader
+from hearthline.coordinator.peer_health import PeerHealth
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import Log
@@ -32,6 +33,7 @@ class Coordinator:
         self.name = name
         self.replica = replica
         self.peers = peers
+        self.peer_health = PeerHealth(name, peers)
         self.reader = LogReader(log, replica, peers)
         self.archiver = archiver = LogArchiver(pool, name, replica, self.reader, peers)
         self.writer = Writer(name, log, replica, self.reader, peers, archiver.get_max_round_number)

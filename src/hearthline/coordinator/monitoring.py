@@ -8,6 +8,7 @@ from prometheus_client.registry import Collector
 
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.pool_api import read_signed_header
+from hearthline.coordinator.replication.supervisor import SLOW_UPLINK_REASON
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase, RoundHeader, count_paid_updates
 from hearthline.protocol.scoring.decisions import FallbackReason
@@ -21,6 +22,12 @@ def describe_failure(coordinator: Coordinator) -> str | None:
         or coordinator.replica.database.describe_failure()
         or coordinator.held_out.stall_detector.describe_stall()
     )
+
+
+def get_peer_failures(coordinator: Coordinator) -> dict[str, str]:
+    """Return a sentence about each failed peer; none if the own uplink is what delays them."""
+    is_slow = SLOW_UPLINK_REASON in (coordinator.reader.failure or "")
+    return {} if is_slow else coordinator.peer_health.failures
 
 
 def get_health(coordinator: Coordinator) -> dict[str, object]:
@@ -61,12 +68,7 @@ class CoordinatorCollector(Collector):
         for phase in Phase:
             phases.add_metric([phase], phase is replica.get_status().phase)
         yield phases
-        slow_nodes = GaugeMetricFamily(
-            "hearthline_slow_storage_node", "1 for each node whose link is slow.", labels=["node"]
-        )
-        for name in replica.get_status().slow_storage_nodes:
-            slow_nodes.add_metric([name], 1)
-        yield slow_nodes
+        yield from self._collect_faults()
         fallbacks = GaugeMetricFamily(
             "hearthline_final_round_fallback",
             "1 for the reason why the latest final round fell back.",
@@ -85,6 +87,29 @@ class CoordinatorCollector(Collector):
             "Appends that another coordinator preceded.",
             coordinator.writer.conflict_count,
         )
+
+    def _collect_faults(self) -> Iterator[Metric]:
+        replica, failures = self._coordinator.replica, get_peer_failures(self._coordinator)
+        status, pool = replica.get_status(), replica.machine.pool
+        for name, description, node_names in (
+            ("down_storage_node", "node without a heartbeat", status.down_storage_nodes),
+            ("slow_storage_node", "node whose link or disk is slow", status.slow_storage_nodes),
+            ("down_coordinator", "peer that is silent, slow or unavailable", sorted(failures)),
+        ):
+            family = GaugeMetricFamily(
+                f"hearthline_{name}", f"1 for each {description}.", labels=["node"]
+            )
+            for node_name in node_names:
+                family.add_metric([node_name], 1)
+            yield family
+        cuts = GaugeMetricFamily(
+            "hearthline_storage_cut",
+            "1 for each pair of sites or nodes without a direct route.",
+            labels=["first", "second"],
+        )
+        for ends in pool.slow_links.list_cuts(pool.storage_nodes, pool.time_ms):
+            cuts.add_metric(ends, 1)
+        yield cuts
 
     def _read_gauges(self) -> list[tuple[str, str, float]]:
         coordinator, replica = self._coordinator, self._coordinator.replica

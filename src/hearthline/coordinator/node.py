@@ -160,6 +160,7 @@ async def run_background_tasks(
         )
         tasks.create_task(collector.follow_rounds())
         tasks.create_task(peers.run_streams())
+        tasks.create_task(coordinator.peer_health.monitor_peers())
         tasks.create_task(schedule_collections(replica))
         tasks.create_task(prepare_finality(replica))
         tasks.create_task(log_task_timings(coordinator))

@@ -1,7 +1,7 @@
 """Single, authenticated requests to the other coordinators."""
 
 import asyncio
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import AsyncExitStack, asynccontextmanager
 
 import aiohttp
@@ -67,11 +67,23 @@ class Peers:
             raise RefusedError(ErrorCode.UNAVAILABLE, f"peer {name}: {error!r}") from error
 
     async def send_request(
-        self, name: str, path: str, idle_timeout_s: float, body: bytes | None = None
+        self,
+        name: str,
+        path: str,
+        idle_timeout_s: float,
+        body: bytes | None = None,
+        record_bytes: Callable[[int, int], None] = lambda *_: None,
     ) -> bytes:
-        """Return the body of the response that `open_response` yields."""
+        """Return the body of the response that `open_response` yields.
+
+        `record_bytes` gets the size of each chunk, and that of the body.
+        """
+        chunks = []
         async with self.open_response(name, path, idle_timeout_s, body) as response:
-            return await response.read()
+            async for chunk in response.content.iter_any():
+                chunks.append(chunk)
+                record_bytes(len(chunk), response.content_length or 0)
+        return b"".join(chunks)
 
     async def fetch_durable_indexes(self, timeout_s: float = 1.0) -> dict[str, int]:
         """Return the durable log index of each peer that answers, the highest first."""

@@ -2,11 +2,12 @@
 
 import asyncio
 import logging
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from contextlib import suppress
 
 import msgspec
 
+from hearthline.client.failover import FailoverOperation, FailoverPolicy, NodeHealth, NodeRequest
 from hearthline.coordinator.changes import LedgerChange
 from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import Snapshot
@@ -25,7 +26,7 @@ from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.ledger.settlements import RecordedSettlement
-from hearthline.timing import ABANDON_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S, STALL_TIMEOUT_S
 
 _logger = logging.getLogger(__name__)
 
@@ -80,21 +81,40 @@ async def check_origin(replica: Replica, peers: Peers) -> None:
 
 
 async def restore_from_peers(replica: Replica, peers: Peers) -> None:
-    """Advance `replica` to the snapshot of the most advanced peer that can send one."""
-    for name, index in (await peers.fetch_durable_indexes()).items():
-        if index <= replica.position.index:
-            break
+    """Advance `replica` to the snapshot of the most advanced peer that sends one at a fair rate."""
+    indexes = await peers.fetch_durable_indexes()
+    names = [name for name, index in indexes.items() if index > replica.position.index]
+    while names:
         try:
-            await _restore_from_peer(replica, peers, name)
+            name, snapshot = await fetch_first_snapshot(peers, names)
+        except RefusedError as error:
+            _logger.warning("cannot restore a snapshot: %s", error)
+            return
+        try:
+            await _restore_from_peer(replica, peers, name, snapshot)
         except (RefusedError, msgspec.DecodeError, OutdatedRoundError) as error:
             _logger.warning("cannot restore the snapshot of %s: %s", name, error)
+            names.remove(name)
             continue
         _logger.info("restored the snapshot of %s at index %d", name, replica.position.index)
         return
 
 
-async def _restore_from_peer(replica: Replica, peers: Peers, name: str) -> None:
-    snapshot, database = await fetch_snapshot(peers, name), replica.database
+async def fetch_first_snapshot(peers: Peers, names: list[str]) -> tuple[str, Snapshot]:
+    """Return the first of `names` with its snapshot, or the next if that transfer fails or lags."""
+
+    async def run_attempt(attempt: NodeRequest) -> tuple[str, Snapshot]:
+        try:
+            return attempt.name, await fetch_snapshot(peers, attempt.name, attempt.record_bytes)
+        except RefusedError as error:
+            raise RefusedError(ErrorCode.UNAVAILABLE, str(error)) from error
+
+    operation = FailoverOperation(names, run_attempt, FailoverPolicy(STALL_TIMEOUT_S), NodeHealth())
+    return (await operation.collect_results("a snapshot"))[0]
+
+
+async def _restore_from_peer(replica: Replica, peers: Peers, name: str, snapshot: Snapshot) -> None:
+    database = replica.database
     start = snapshot.checkpoint.position if snapshot.checkpoint else LOG_START
     if start.index <= replica.position.index:
         start = replica.position
@@ -146,9 +166,13 @@ async def _find_ledger_difference(
     return None
 
 
-async def fetch_snapshot(peers: Peers, name: str) -> Snapshot:
-    """Return the snapshot of coordinator `name`."""
-    data = await peers.send_request(name, "/internal/v1/snapshot", ABANDON_TIMEOUT_S)
+async def fetch_snapshot(
+    peers: Peers, name: str, record_bytes: Callable[[int, int], None] = lambda *_: None
+) -> Snapshot:
+    """Return the snapshot of coordinator `name`. `record_bytes` is that of a `NodeRequest`."""
+    data = await peers.send_request(
+        name, "/internal/v1/snapshot", ABANDON_TIMEOUT_S, record_bytes=record_bytes
+    )
     return msgspec.msgpack.decode(data, type=Snapshot)
 
 

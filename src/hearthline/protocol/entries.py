@@ -86,6 +86,13 @@ class SlowLinksEntry(LogEntry, frozen=True):
 
     node: str
     sources: tuple[str, ...]
+    has_slow_disk: bool = False
+    cut_peers: tuple[str, ...] = ()  # which the node reaches only through a coordinator
+
+    @property
+    def is_empty(self) -> bool:
+        """Whether the report names no fault."""
+        return not (self.sources or self.has_slow_disk or self.cut_peers)
 
 
 class StorageStopped(LogEntry, frozen=True):

@@ -228,7 +228,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     mean: BlobRef | None = None  # of the open round once it is summed; it may change until finality
     gradient: BlobRef | None = None  # the pooled gradient of the open round, once it is summed
     audit_warning: str | None = None  # names stalled audits and their remedy
-    slow_storage_nodes: tuple[str, ...] = ()  # up, but with a link far below `storage_bytes_per_s`
+    slow_storage_nodes: tuple[str, ...] = ()  # up, but with a very slow link or disk
 
     @property
     def final_round_number(self) -> int:

@@ -92,7 +92,7 @@ class NodeContext:
 
     @property
     def is_slow(self) -> bool:
-        """Whether the log has this node's link as slow."""
+        """Whether the log has this node's link or disk as slow."""
         return self.name in self.peers.health.slow_names
 
     @property
@@ -122,7 +122,7 @@ class NodeContext:
     def check_link(self) -> None:
         """Send a client to another node if this one is slow."""
         if self.is_slow:
-            message = f"the link of {self.name} is far slower than storage_bytes_per_s"
+            message = f"the link or disk of {self.name} is far slower than those of its peers"
             raise RefusedError(ErrorCode.OVERLOADED, message)
 
     def check_signature(self, message: Signed[Any]) -> None:

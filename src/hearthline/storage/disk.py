@@ -12,7 +12,7 @@ import shutil
 import sys
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Self, TypeVar
 
@@ -27,6 +27,7 @@ ResultT = TypeVar("ResultT")
 
 WRITE_BUFFER_SIZE = 2**20
 
+_SPEED_PROBE_SIZE = 2**20
 _WRITEBACK_ERRORS = (errno.EIO, errno.ENOSPC, errno.EDQUOT)
 _MAX_BUFFERED_CHUNKS = 512  # at most IOV_MAX
 _WRITEBACK_SIZE = 2**22  # after this many bytes of a file, the disk starts to write them
@@ -48,6 +49,7 @@ class Disk:
         shutil.rmtree(partial_directory, ignore_errors=True)
         partial_directory.mkdir(parents=True, exist_ok=True)
         self.error: OSError | None = None  # why the disk refuses writes
+        self.is_slow = False  # compared with the disks of the peers
         self.free_size = shutil.disk_usage(partial_directory).free
         self.partial_files: set[PartialFile] = set()
         self.write_slots = asyncio.Semaphore(_WRITE_SLOT_COUNT)
@@ -56,11 +58,17 @@ class Disk:
         self._sync_count = 0  # of operations in progress
         self._sync_progress_s = 0.0  # when one last ended, or the first of them started
         self._sync_failure_s = -math.inf
+        self._check_start_s = math.inf  # of the running health check
         self._file_numbers = itertools.count()
         self._write_executor = ThreadPoolExecutor(_WRITE_THREAD_COUNT, "write")
         self._sync_executor = ThreadPoolExecutor(_SYNC_THREAD_COUNT, "sync")
         self._read_executor = ThreadPoolExecutor(_READ_THREAD_COUNT, "read")
         self._compute_executor = ThreadPoolExecutor(_COMPUTE_THREAD_COUNT, "compute")
+
+    @property
+    def has_lagging_check(self) -> bool:
+        """Whether the running health check has waited long for the disk."""
+        return time.monotonic() - self._check_start_s > timing.DISK_PROBE_LAG_S
 
     def close(self) -> None:
         """Let the threads exit once their operations have finished."""
@@ -111,11 +119,17 @@ class Disk:
         with contextlib.suppress(RuntimeError):
             self._write_executor.submit(operation)
 
+    def start_speed_probe(self) -> Future[None]:
+        """Write a file to the device and read it back, in the background."""
+        path = self._partial_directory / str(next(self._file_numbers))
+        return self._sync_executor.submit(_write_and_read, path, _SPEED_PROBE_SIZE)
+
     async def monitor_health(self) -> None:
         """Keep `error` and `free_size` current, until cancelled."""
         loop = asyncio.get_running_loop()
         while True:
             try:
+                self._check_start_s = time.monotonic()
                 probe = loop.run_in_executor(self._write_executor, self._probe_disk)
                 while not (await asyncio.wait([probe], timeout=timing.DISK_TIMEOUT_S))[0]:
                     self.error = OSError(
@@ -130,6 +144,7 @@ class Disk:
                     self.error = None
             except OSError as error:
                 self._set_error(error)
+            self._check_start_s = math.inf
             await asyncio.sleep(CHECK_INTERVAL_S)
 
     def _finish_sync(self, task: asyncio.Task[None]) -> None:
@@ -152,13 +167,7 @@ class Disk:
         if self.free_size < self.reserved_size:
             message = f"{self.free_size} bytes are free, below the reserve of {self.reserved_size}"
             raise OSError(errno.ENOSPC, message)
-        path = self._partial_directory / "probe"
-        try:
-            with path.open("wb", buffering=0) as file:
-                file.write(b"probe")
-                os.fsync(file.fileno())  # the page cache accepts writes while the device hangs
-        finally:
-            path.unlink(missing_ok=True)
+        _write_and_read(self._partial_directory / "probe", 1)
 
 
 class PartialFile:
@@ -260,6 +269,18 @@ class PartialFile:
             operation = functools.partial(self._write_chunks, chunks, self.size)
             self._write = asyncio.create_task(self._disk.run_operation(operation))
             self._write.add_done_callback(lambda _: self._disk.write_slots.release())
+
+
+def _write_and_read(path: Path, size: int) -> None:
+    try:
+        with path.open("wb", buffering=0) as file:
+            file.write(os.urandom(size))  # a file system may compress zeros
+            os.fsync(file.fileno())  # the page cache accepts writes while the device hangs
+            if sys.platform == "linux":
+                os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+        path.read_bytes()
+    finally:
+        path.unlink(missing_ok=True)
 
 
 async def _run_in_executor(

@@ -22,6 +22,7 @@ from hearthline.protocol.records import Phase
 from hearthline.protocol.rounds.slow_links import REPORT_LIFETIME_MS, SOURCE_COUNT
 from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
+from hearthline.storage.disk_probes import DiskMonitor
 from hearthline.timing import CHECK_INTERVAL_S, NODE_TIMEOUT_S
 
 LINK_PROBE_PATH = "/internal/v1/link-probe"
@@ -63,12 +64,16 @@ class _InterfaceRate:
 
 
 class LinkMonitor:
-    """Downloads probes from two peers, and logs those that lag although neither link is busy."""
+    """Downloads probes from two peers, and logs those that lag although neither link is busy.
+
+    The same report has the node's slow disk, and the peers from which it is cut off.
+    """
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
         self._slow_sources: list[str | None] = [None] * SOURCE_COUNT
         self._sources_changed = Notifier()
+        self.disk_monitor = DiskMonitor(context, self._list_sources)
         self._latencies_s: dict[str, float] = {}  # the least of each source
         self._sent = _InterfaceRate("bytes_sent")
         self._received = _InterfaceRate("bytes_recv")
@@ -89,35 +94,42 @@ class LinkMonitor:
         async with asyncio.TaskGroup() as tasks:
             for index in range(SOURCE_COUNT):
                 tasks.create_task(self._monitor_source(index))
+            tasks.create_task(self.disk_monitor.monitor_disk(self._sources_changed.notify_all))
             await self._log_reports()
 
+    def _list_sources(self) -> list[str]:
+        context, peers = self._context, self._context.peers
+        if not context.is_member:
+            return []
+        return list_probe_sources(peers.placement, context.name, peers.health.down_names)
+
+    def _build_report(self) -> SlowLinksEntry:
+        context, sources = self._context, tuple(sorted(set(filter(None, self._slow_sources))))
+        cut_peers = tuple(sorted(context.peers.health.cut_names))
+        return SlowLinksEntry(context.name, sources, context.store.disk.is_slow, cut_peers)
+
     async def _log_reports(self) -> None:
-        logged: tuple[str, ...] = ()
+        logged, logged_s = SlowLinksEntry(self._context.name, ()), 0.0
 
-        def list_slow_sources() -> tuple[str, ...]:
-            return tuple(sorted(set(filter(None, self._slow_sources))))
-
-        def has_changed() -> bool:
-            return list_slow_sources() != logged
+        def is_due() -> bool:
+            is_expiring = not logged.is_empty and time.monotonic() > logged_s + _REPORT_INTERVAL_S
+            return is_expiring or self._build_report() != logged
 
         while True:
-            if await self._sources_changed.wait_until(has_changed, _REPORT_INTERVAL_S) or logged:
-                logged = list_slow_sources()
+            if await self._sources_changed.wait_until(is_due, CHECK_INTERVAL_S):
+                logged, logged_s = self._build_report(), time.monotonic()
                 with contextlib.suppress(*REQUEST_ERRORS):  # a report expires, and is repeated
-                    await self._context.append_entry(SlowLinksEntry(self._context.name, logged))
+                    await self._context.append_entry(logged)
 
     async def _monitor_source(self, index: int) -> None:
-        context, peers, probe_s = self._context, self._context.peers, -math.inf
+        probe_s = -math.inf
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
             if time.monotonic() - probe_s < self._choose_interval_s(index):
                 continue
-            probe_s, slow_name = time.monotonic(), None
-            if context.is_member:
-                names = list_probe_sources(peers.placement, context.name, peers.health.down_names)
-                if index < len(names) and await self._is_source_slow(names[index]):
-                    slow_name = names[index]
-            self._slow_sources[index] = slow_name
+            probe_s, names = time.monotonic(), self._list_sources()
+            is_slow = index < len(names) and await self._is_source_slow(names[index])
+            self._slow_sources[index] = names[index] if is_slow else None
             self._sources_changed.notify_all()
 
     def _choose_interval_s(self, index: int) -> float:

@@ -39,6 +39,7 @@ from hearthline.storage import timing
 from hearthline.storage.archive import Archiver
 from hearthline.storage.candidates import CandidateCollector
 from hearthline.storage.context import RESERVED_MODEL_COUNT, NodeContext
+from hearthline.storage.disk_probes import DISK_PROBE_PATH
 from hearthline.storage.former_processes import merge_former_stores
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.home import HomeService
@@ -159,6 +160,7 @@ class StorageServer:
                 web.post("/internal/v1/inventory", self._compare_inventory),
                 web.put(PEER_WARMUP_PATH, self._put_warmup),
                 web.get(LINK_PROBE_PATH, self._get_link_probe),
+                web.post(DISK_PROBE_PATH, self._probe_disk),
                 web.post("/internal/v1/losses", self._receive_loss_notice),
             ]
         )
@@ -378,6 +380,10 @@ class StorageServer:
     async def _get_link_probe(self, request: web.Request) -> web.Response:
         self._require_peer(request)
         return self._links.build_response()
+
+    async def _probe_disk(self, request: web.Request) -> web.Response:
+        self._require_peer(request)
+        return service.encode_response(await self._links.disk_monitor.measure_probe_s())
 
     async def _put_warmup(self, request: web.Request) -> web.StreamResponse:
         self._require_peer(request)

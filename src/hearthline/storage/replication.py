@@ -13,6 +13,7 @@ from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.records import Phase
 from hearthline.storage import timing
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
@@ -63,13 +64,14 @@ class Replicator:
         own_names = [context.name] if context.is_member and not is_cached else []
         names = self.list_targets(blob.digest, location, own_names)
         live_count = sum(name not in peers.health.down_names for name in names)
-        skipped_names = peers.health.avoided_names - set(own_names * context.is_slow)
+        has_slow_link = context.is_slow and not context.store.disk.is_slow
+        skipped_names = peers.health.avoided_names - set(own_names * has_slow_link)
         names.sort(key=skipped_names.__contains__)
         names = names[: max(len(set(names) - skipped_names), context.write_quorum)]
         count = min(context.parameters.replica_count, len(names))
         stall_timeout_s = self._compute_stall_timeout_s(blob)
         if context.write_quorum < count and not is_urgent:  # a slow node must not cost a copy
-            stall_timeout_s += context.parameters.storage_timeout_ms / 1000
+            stall_timeout_s += self._compute_grace_s()
         policy = _build_policy(stall_timeout_s, count, context.write_quorum)
         policy = replace(policy, is_urgent=is_urgent, sites=peers.placement.sites)
         holders = await self._run_copies(blob, location, names, policy, is_cached, is_synced=True)
@@ -104,6 +106,15 @@ class Replicator:
         """Store the local `blob` on the first `count` of `names` that respond, and return them."""
         policy = _build_policy(self._compute_stall_timeout_s(blob), count, min_count)
         return await self._run_copies(blob, location, names, policy, is_cached, is_synced)
+
+    def _compute_grace_s(self) -> float:
+        """Return the further wait for a copy beyond the write quorum: less once the round waits."""
+        context, status = self._context, self._context.status
+        grace_ms = context.parameters.storage_timeout_ms
+        if status.phase not in (Phase.COMMIT, Phase.FINAL):
+            remaining_ms = status.reveal_deadline_ms - context.coordinator.get_pool_time_ms()
+            grace_ms = min(grace_ms, max(grace_ms // 3, remaining_ms))
+        return grace_ms / 1000
 
     def _compute_stall_timeout_s(self, blob: BlobRef) -> float:
         return STALL_TIMEOUT_S + 2 * self._context.compute_transfer_s(blob.size)

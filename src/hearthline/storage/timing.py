@@ -12,6 +12,10 @@ LINK_PROBE_S = 0.005  # of link time; a link that is 100 times too slow then nee
 LINK_PROBE_LAG_S = 0.25  # exceeds TCP's least retransmission timeout
 LINK_PROBE_INTERVAL_S = 5.0  # from send-by until finality, probes follow `CHECK_INTERVAL_S` instead
 
+# Disk probes
+DISK_PROBE_LAG_S = 0.25  # of a health check or a probe, after which the peers are compared
+DISK_PROBE_INTERVAL_S = 30.0  # while the health check is fast
+
 # Background work
 SCRUB_INTERVAL_S = 30.0  # between passes over all blobs, and at most between tries of the archive
 FULL_REPAIR_INTERVAL_S = 3600.0  # in case a loss went unannounced

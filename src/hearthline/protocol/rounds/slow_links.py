@@ -1,4 +1,4 @@
-"""Which storage nodes have a slow link, by the probes that their peers have logged."""
+"""Which storage nodes have a slow link or disk, or are cut off, by the probes that they log."""
 
 from collections import Counter
 
@@ -12,30 +12,42 @@ REPORT_LIFETIME_MS = 15_000
 
 
 class SlowLinks(msgspec.Struct):
-    """The expiry and the lagging sources of each node's latest report, unless it had none."""
+    """The expiry and the content of each node's latest report, unless it was empty."""
 
-    reports: dict[str, tuple[int, tuple[str, ...]]] = {}
+    reports: dict[str, tuple[int, SlowLinksEntry]] = {}
 
     def process_report(self, entry: SlowLinksEntry, now_ms: int) -> None:
         """Replace the report of `entry.node`."""
         self.reports.pop(entry.node, None)
-        if entry.sources:
-            self.reports[entry.node] = (now_ms + REPORT_LIFETIME_MS, entry.sources)
+        if not entry.is_empty:
+            self.reports[entry.node] = (now_ms + REPORT_LIFETIME_MS, entry)
+
+    def list_reports(self, now_ms: int) -> list[SlowLinksEntry]:
+        """Return the reports that have not expired."""
+        return [entry for end_ms, entry in self.reports.values() if now_ms < end_ms]
+
+    def list_cuts(self, nodes: tuple[StorageNode, ...], now_ms: int) -> list[tuple[str, ...]]:
+        """Return the pairs of sites without a direct route. Within one site, return its nodes."""
+        sites, cuts = {node.name: node.site or node.name for node in nodes}, set()
+        for entry in self.list_reports(now_ms):
+            for name in sites.keys() & entry.cut_peers if entry.node in sites else ():
+                ends = {sites[entry.node], sites[name]}
+                cuts.add(tuple(sorted(ends if len(ends) > 1 else (entry.node, name))))
+        return sorted(cuts)
 
     def get_slow_nodes(self, nodes: tuple[StorageNode, ...], now_ms: int) -> tuple[str, ...]:
-        """Return the `nodes` from which all probes lag, and those to which all lag.
+        """Return the `nodes` from which all probes lag, to which all lag, or whose disk is slow.
 
         Return none unless they are on a minority of the hosts: no others could take their load.
         """
-        sources = {
-            name: set(names) for name, (end_ms, names) in self.reports.items() if now_ms < end_ms
-        }
-        if not sources:
+        if not (reports := self.list_reports(now_ms)):
             return ()
+        sources = {entry.node: set(entry.sources) for entry in reports}
         counts = Counter(source for names in sources.values() for source in names)
         senders = {name for name, count in counts.items() if count >= SOURCE_COUNT}
         receivers = {name for name in sources if len(sources[name] - senders) >= SOURCE_COUNT}
         hosts = {node.name: node.host or node.name for node in nodes}
-        slow_hosts = {name: hosts[name] for name in hosts.keys() & (senders | receivers)}
+        slow_names = senders | receivers | {entry.node for entry in reports if entry.has_slow_disk}
+        slow_hosts = {name: hosts[name] for name in hosts.keys() & slow_names}
         is_minority = 2 * len(set(slow_hosts.values())) < len(set(hosts.values()))
         return tuple(sorted(slow_hosts)) if is_minority else ()
