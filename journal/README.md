@@ -22,6 +22,9 @@ One file per design decision, with the options tried, their numbers, and the wro
 
 - [Deadlines that storage nodes confirm](confirmed-deadlines.md)
 - [Slow transfers](slow-transfers.md)
+- [A coordinator with a slow uplink](slow-coordinators.md)
+- [Reads across a cut between sites](site-cuts.md)
+- [A storage node with a slow disk](slow-disks.md)
 
 ## Protocol version 3
 

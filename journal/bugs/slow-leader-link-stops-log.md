@@ -1,4 +1,4 @@
-# A slow uplink of the leading coordinator stops the log (open)
+# A slow uplink of the leading coordinator stopped the log
 
 - **Found by:** a tester who did not write the code.
 - **How it showed:** With the leader's uplink at 100 kbit/s for 75 s, 95, 62 and 33 of 150 writes through the two healthy
@@ -10,7 +10,6 @@
   and one deadline moved by 7 s. That is better, but far from the promised second. None of seven calls returned success: six
   timed out, and one found another leader. The call and the handover both need the slow link. etcd also drops proposals during a
   transfer, so a false trigger would itself cause an outage. The change was not tested under general overload, and was reverted.
-- **Not tried:** The leader's supervisor could pause its own member for two election timeouts, which needs no handover and keeps
-  the vote. It needs evidence that the others are healthy. Stopping the member would lose its vote until it rejoins over the slow link.
-- **Test:** `tests/replication/test_links.py::test_followers_keep_appending_when_the_uplink_of_the_leader_is_slow`, expected to
-  fail. It throttles only the leader's Raft port.
+- **Fix:** The leader's supervisor probes its uplink, and pauses its own member until the others have elected a successor. [The design](../slow-coordinators.md).
+- **Test:** `tests/replication/test_slow_uplinks.py`. It replaces an expected failure that throttled only the leader's Raft port in a
+  local proxy. That proxy's kernel acknowledged every byte at once, which no slow uplink does.

@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 from yarl import URL
 
+from hearthline.client.storage import ItemsRequest
 from hearthline.client.wire import ModelLoss, ValidatorHeartbeat
 from hearthline.coordinator.formats import Proposal
 from hearthline.coordinator.node import ENDPOINTS
@@ -63,6 +64,7 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
         "/v1/validator-heartbeats": sign_message(
             cluster.validator_keys[0], pool.pool_id, heartbeat
         ),
+        "/v1/relays/{name}/v1/blobs/{digest}/items": ItemsRequest(0, 1, [0]),
         "/internal/v1/reveal-checks": submissions[0].reveal,
         "/internal/v1/sum-checks": claim,
         "/internal/v1/proposals": [Proposal("id", [submissions[0].build_entry()])],
@@ -76,11 +78,10 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
     assert {*messages, "/v1/commits"} == {
         endpoint.path for endpoint in ENDPOINTS if endpoint.method == "POST"
     }
-    for path, message in messages.items():
+    for template, message in messages.items():
+        path = template.format(round_number=1, name="storage-0", digest="0" * 64)
         codes = [
-            await send_bytes(
-                cluster, "POST", path.format(round_number=1), body, pool.operator_token
-            )
+            await send_bytes(cluster, "POST", path, body, pool.operator_token)
             for body in generate_bodies(message, rng)
         ]
         assert codes.count("malformed") > len(codes) / 2

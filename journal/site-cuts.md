@@ -1,0 +1,31 @@
+# Reads across a cut between sites
+
+Two sites lose the route between them, and both still reach the coordinators. Every node sends heartbeats, so none is down. Each side has a
+write quorum and acknowledges reveals, and a sum has one copy. The round [waited for the route](bugs/site-cut-with-validators.md).
+
+| Option | Result |
+|---|---|
+| Require a copy at a second site | Tried earlier: no reveal was acknowledged. |
+| Count one side as down | Not built. The reveals that only it holds are acknowledged, so the round could only be partial. |
+| Relay through a third site's storage | Not built. It does nothing for two sites, and would be a second mechanism. |
+| Relay all requests through the coordinators | Not built. Two copies of every update would share the links of the log. |
+| **Relay only reads** | Copies stay on their side and are repaired later. With a third site, updates have a holder there, so mostly sums cross. |
+
+## When a client uses the relay
+
+An overloaded node is as silent as a cut one, and relaying its reads would move the overload to the log. The client therefore tests what matters,
+that the relay helps (`client/routes.py`). After 0.5 s without a response, it sends a direct probe. The node is *cut off* if it answers three probes through
+a coordinator, 0.25 s apart, and meanwhile no direct request at all. The first of those answers starts the same check for the rest of its site.
+
+Running requests are then interrupted: reads are repeated through that coordinator, and writes fail, so that they go to other nodes. Any direct response ends the state.
+The routing is in the transport, so validators, joins and the relay tree need no code for it.
+
+A failed TCP connection was the other candidate for the evidence. It would misjudge every client behind an HTTP proxy, and would not show which coordinator can help.
+
+Only staked keys and storage tokens may use the relay, 64 requests at a time each, and it forwards no token. Storage nodes log the peers
+from which they are cut off. No rule uses that; it lets the alerts name the sites instead of the validators.
+
+## Not solved
+
+- With only two sites, and a cut for a whole round, about half of the validators' downloads cross the coordinators' links.
+- A validator that reaches no storage node cannot upload its sums. They go to other validators, as for any that is slow.
