@@ -38,7 +38,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} found corrupt files. Check its disk."
       - alert: HearthlineArchiveFails
-        expr: hearthline_storage_archive_failures > 0 or hearthline_storage_log_archive_failures > 0
+        expr: hearthline_storage_archive_failures > 0 or hearthline_storage_log_archive_failures > 0 or hearthline_storage_unreadable_updates > 0
         for: 10m
         labels: {severity: warning}
         annotations:

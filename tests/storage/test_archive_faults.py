@@ -68,6 +68,7 @@ class FaultyS3Server(RawTestServer):
             del self.objects[key]
             return web.Response(status=204)
         headers = HEADERS | {"Content-Range": f"bytes 0-{len(data) - 1}/{len(data)}"}
+        headers["Content-Length"] = str(len(data))  # aiohttp omits 0 in the answer to HEAD
         return web.Response(status=206 if operation == "get" else 200, body=data, headers=headers)
 
     def build_config(self, storage_count):
@@ -101,6 +102,8 @@ async def test_update_stays_until_the_bucket_returns_it(tmp_path, server, fault)
         await cluster.finish_round()
         metric = "hearthline_storage_archive_failures"
         initial_count = await cluster.read_metric("storage-0", metric)
+        if fault == "deny-get":
+            metric, initial_count = "hearthline_storage_unreadable_updates", 0
 
         async def has_finished_pass():
             has_failed = await cluster.read_metric("storage-0", metric) > initial_count
@@ -186,6 +189,20 @@ async def test_retention_frees_a_bucket_that_refuses_uploads(tmp_path, server):
         await cluster.reveal_before_seal(1, retention_rounds=1)
         await cluster.finish_round()
         await wait_until(lambda: key not in server.objects, 60)
+
+
+async def test_unreadable_update_holds_back_no_later_upload_or_deletion(tmp_path, server):
+    server.fault = "deny-get"
+    async with run_cluster(tmp_path, config=server.build_config(1)) as cluster:
+        keys = []
+        for _ in range(3):
+            (submission,) = await cluster.reveal_before_seal(1)
+            number = (await cluster.finish_round()).round_number
+            keys.append(f"{cluster.pool.pool_id}/blobs/{submission.blob.digest}/{number}")
+        await wait_until(lambda: server.objects.keys() >= set(keys))
+        await cluster.reveal_before_seal(1, retention_rounds=1)
+        await cluster.finish_round()
+        await wait_until(lambda: server.objects.keys().isdisjoint(keys))
 
 
 @pytest.mark.parametrize("name", [*CREDENTIALS, "AWS_SESSION_TOKEN"])

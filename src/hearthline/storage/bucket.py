@@ -39,6 +39,10 @@ _MAX_PART_COUNT = 10_000
 _CONCURRENT_DELETIONS = 32
 
 
+class UnreadableObjectError(RefusedError):
+    """The server lists an object, but fails to serve it."""
+
+
 class Bucket:
     """Every failure of the server becomes the refusal `unavailable`."""
 
@@ -89,8 +93,12 @@ class Bucket:
             if sizes.get(item) != blob.size:
                 return False
             hasher = blake3()
-            async for chunk in self.read_object(item, 0, blob.size):
-                hasher.update(chunk)
+            try:
+                async for chunk in self.read_object(item, 0, blob.size):
+                    hasher.update(chunk)
+            except RefusedError as error:
+                refusal = error.refusal
+                raise UnreadableObjectError(refusal.code, refusal.message) from error.__cause__
             if hasher.hexdigest() != blob.digest:
                 return False
         return True

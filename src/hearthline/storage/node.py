@@ -182,6 +182,8 @@ class StorageServer:
             gauges.append(("archive_failures", description, lambda: archiver.failure_count))
             description, mirror = "The same for the log archive.", self._log_archive
             gauges.append(("log_archive_failures", description, lambda: mirror.failure_count))
+            description = "Updates that stay here, since the object store does not serve them."
+            gauges.append(("unreadable_updates", description, lambda: archiver.unreadable_count))
         for name, description, get_value in gauges:
             gauge = Gauge(f"hearthline_storage_{name}", description, registry=registry)
             gauge.set_function(get_value)
@@ -220,6 +222,7 @@ class StorageServer:
                 tasks.create_task(retry_refusals(run_loop, run_loop.__name__.replace("_", " ")))
             if self._archiver is not None:
                 tasks.create_task(self._archiver.archive_blobs())
+                tasks.create_task(self._archiver.delete_expired_rounds())
 
     def is_signed(self, head: RawRequestMessage) -> bool:
         """Return whether `head` has the peer token, or the signed message of an upload."""
