@@ -24,6 +24,6 @@ only `add-data` reads it, and that already needs the record.
 **A wrong guess.** The threshold was expected to fix [regrouped additions whose records are lost](bugs/keep-held-out-reuses-disclosed-text.md). It removes only the
 5% above. The 154 of 576 sequences of that bug were held out in both groupings, and disclosed by lost rounds. No function of the documents tells which those are:
 a small lost segment may have been disclosed whole. That bug's test passed anyway, because the disclosed batch moved to the first two of 117, and 32 are skipped. With the files in reverse order, it still failed.
-Only a surviving record of the segment does.
+Only a surviving record of the segment does, so `add-data` now requires a statement instead.
 
 **Cost.** A large addition to a small pool gives up 25% of its text instead of 10%, unless it has `--held-out-percent`.

@@ -45,7 +45,7 @@ with empty disks find a higher version, and stop before round 1 instead of overw
 
 Writes go to the first `replica_count` hosts of one ranking, and need the write quorum of a reveal. Requiring a complete copy on each of them would stop
 commands while a substitute is filled, so only new objects need the quorum, and a background pass copies the rest. A restore takes the union of all nodes, and
-refuses if the hosts that are silent or empty could form a write quorum, or if a node has seen a round beyond the state.
+refuses if the hosts that are silent or empty could form a write quorum [with one rolled-back disk](bugs/rolled-back-storage-disk-vouches.md), or if a node has seen a round beyond the state.
 
 Requests are signed with the pool key. The peer token would not do: a node that restarts without coordinators does not have it.
 

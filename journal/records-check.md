@@ -15,15 +15,15 @@ In the first six, the restore printed that the archive had everything.
 
 | Trigger | Effect | Fix |
 |---|---|---|
-| A settlement during an outage of the bucket, then a restore from it | `settle` paid it again. `--last-opened-round`, the manual's remedy, was ignored because no round was lost. | `settle` asks for the last number, and the option always counts. [Rounds stay open](bugs/outdated-bucket-reissues-rounds.md). |
+| A settlement during an outage of the bucket, then a restore from it | `settle` paid it again. `--last-opened-round`, the manual's remedy, was ignored because no round was lost. | `settle` asks for the last number, and the option always counts. [The restore refuses](bugs/outdated-bucket-reissues-rounds.md). |
 | The same outage, storage nodes merely stopped, `pool restore POOL` | It fell back to the bucket unasked, and lost an address. | It refuses; the bucket must be named. |
 | `replica_count` falls to 1, and that holder stops | The other two nodes had a state with the old quorum, and vouched for it. | A state with other nodes or another quorum also goes to the former holders. |
 | The only storage node is replaced, and the restore is given the old one | The same. | The same; removed nodes get that state too. |
 | A storage node moves, leaves its directory in `POOL`, and stops | The directory vouched for it, however old. | A directory vouches only if its state has the URL in `pool.toml`. |
 | `pool.toml` is from before a storage node's removal | The node was a member again, with its old token. An added node would have been dropped. | It refuses, and names the nodes. |
 | A frozen coordinator returns after a paused pool was restored elsewhere | It finished one empty round, overwrote the restored state, and acknowledged commands. | Versions compare the storage version before the final round. |
-| The only storage disk is rolled back to a snapshot | The restore had a replaced address. | [Open](bugs/rolled-back-storage-disk-vouches.md). |
-| A pool of 0.4.0 is upgraded by the manual | `corpus/` was never archived. | [Partly open](bugs/operator-files-leave-the-archive.md). |
+| The only storage disk is rolled back to a snapshot | The restore had a replaced address. | [A restarted node does not vouch alone](bugs/rolled-back-storage-disk-vouches.md). |
+| A pool of 0.4.0 is upgraded by the manual | `corpus/` was never archived. | [Commands upload it, and coordinators keep a copy](bugs/operator-files-leave-the-archive.md). |
 | The address pattern changes between an address's check and its entry | By reading; shown on the state machine only. | [The entry names its pattern](bugs/settle-pays-outdated-address.md). |
 | Files named `testset`, `TestData` or `devtest`, or `--data data/*/*` with a `test/` directory | They were published without a message. | Split names end at a change of case, and may have `set` or `data`; a named file's directory counts too. |
 | Multiple-choice records with the columns `A` to `D`, or `option_a` | The pool trained on a question and a letter, and only counted the dropped columns. | They are refused like `choices`. |
@@ -43,12 +43,14 @@ coordinators knows neither, and that is the usual state at a restore.
 
 Wrong guesses: the chat template is archived, because it is in `corpus/`. A complete restore does not cut deferred claims, because it has no lost payments.
 
-## Not shown
+## Several faults at once
 
-These follow from reading, and were not run. Each needs several faults, or an action against the manual.
+These followed from reading. Each later became a test in the same file, and failed.
 
-- A storage disk that is new and not yet filled vouches like an intact one, once it has seen a round. With a second node stopped and the third behind, the restore is outdated.
-- A former holder that is stopped during a change of the nodes keeps its old state, and can vouch for it later.
-- If the old coordinator runs again between the restore and the new one's first upload, what it acknowledges is lost.
+| Trigger | Fix |
+|---|---|
+| A new storage disk has seen a round but is not yet filled, a second node is stopped, and the third is behind | [One restarted disk counts as silent](bugs/rolled-back-storage-disk-vouches.md). |
+| A former holder was stopped during a change of the nodes, and vouches for its old state | The same. A whole write quorum of such nodes still vouches, if the restore is given only their URLs. |
+| The old coordinator runs again between the restore and the new one's first upload | [A fence](bugs/former-coordinator-acknowledges-after-restore.md). |
 
 Two inputs still pass with only a count or none: rows whose `split` column says `test`, and files named `heldout` or `holdout`. Neither is promised.

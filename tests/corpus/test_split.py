@@ -6,6 +6,7 @@ import shutil
 import pytest
 from msgspec.structs import replace
 
+from hearthline.model.corpus import overlap
 from hearthline.model.corpus.builder import NoNewDocumentsError
 from hearthline.pool.segments import read_segment_records, write_segment_record
 from tests.support.corpus import SegmentStore, find_markers, generate_texts
@@ -78,9 +79,6 @@ def test_new_text_is_held_out_before_text_that_is_mostly_boilerplate(tmp_path):
     assert held_out and all(marker.startswith(b"#1x") for marker in held_out)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="journal/bugs/page-variants-are-held-out.md"
-)
 def test_variants_of_pages_that_the_pool_has_many_times_are_not_held_out(tmp_path):
     store, pages = SegmentStore(tmp_path, 512), generate_texts(20, 2, 200)
     store.add_texts([*build_crawls(pages, range(10, 20), 20), *TEXTS])
@@ -88,3 +86,21 @@ def test_variants_of_pages_that_the_pool_has_many_times_are_not_held_out(tmp_pat
         segment = store.add_texts(build_crawls(pages, range(30, 50), 20)).segment
         held_out = find_markers(store.read_held_out(segment))
         assert held_out.isdisjoint(find_markers(store.read_training(segment)))
+
+
+@pytest.mark.parametrize("max_index_size", [2**25, 2**16])
+def test_text_in_a_public_template_is_held_out_without_the_template(
+    tmp_path, monkeypatch, max_index_size
+):
+    store, pages = SegmentStore(tmp_path, 512), generate_texts(20, 2, 200)
+    first = store.add_texts([*build_crawls(pages, range(10, 20), 20), *TEXTS]).segment
+    monkeypatch.setattr(overlap, "_MAX_INDEX_SIZE", max_index_size)
+    texts = [f"{text} {pages[index % 20]}" for index, text in enumerate(generate_texts(400, 3))]
+    segment = store.add_texts(texts).segment
+    held_out, training = store.read_held_out(segment), store.read_training(segment)
+    public_text = store.read_training(first).astype("u1").tobytes()
+    rows = [row.astype("u1").tobytes() for row in held_out]
+    assert not any(row[start : start + 64] in public_text for row in rows for start in range(448))
+    markers = find_markers(held_out)
+    assert len(markers) > 20 and all(marker.startswith(b"#3x") for marker in markers)
+    assert training.size > 300 * 1000  # the training documents are whole

@@ -262,8 +262,10 @@ async def test_restore_finds_the_latest_copy_and_refuses_to_guess(tmp_path):
         assert not result.is_complete and result.unconfirmed_keys
 
         cluster.processes.restart_node("storage-1")
+        await wait_until(lambda: is_refused("may have a rolled-back or replaced disk"))
+        cluster.processes.restart_node("storage-2")
         client = ArchiveClient(cluster.client, cluster.pool.secret)
-        await wait_until(lambda: can_list(client, "storage-1"))
+        await wait_until(lambda: can_list(client, "storage-2"))
         assert (await restore_copy(cluster, path, storage_urls=urls)).is_complete
         key = get_public_key(KEY)
         account = await read_restored_pool(path, lambda client: client.get_account(key))
@@ -325,6 +327,9 @@ async def test_pool_is_restored_from_the_bucket_alone(tmp_path, monkeypatch):
 
         options = ("--endpoint", object_store.endpoint, "--secret", tmp_path / "secret")
         command = ("pool", "restore", pool.path, f"s3://{object_store.bucket}", *options)
+        with pytest.raises(HearthlineError, match=r"1 settlement\(s\). Pass --archive-is-current"):
+            await asyncio.to_thread(invoke_json, *command)
+        command += ("--archive-is-current",)
         assert (await asyncio.to_thread(invoke_json, *command))["is_complete"]
         assert (pool.held_out_directory / pool.genesis.data.held_out_digest).exists()
         with LocalPool(pool := PoolDirectory(pool.path)) as nodes:

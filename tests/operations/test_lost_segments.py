@@ -121,15 +121,7 @@ def test_backup_omits_subdirectories_of_the_operator(nodes, tmp_path):
     assert not any(name.startswith("settlements") for name in manifest["files"])
 
 
-UNKNOWN_ADDITIONS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="neither a file nor the archive shows the additions"
-)
-
-
-@pytest.mark.parametrize(
-    ("step", "has_archive"),
-    [(1, False), (-1, True), pytest.param(-1, False, marks=UNKNOWN_ADDITIONS)],
-)
+@pytest.mark.parametrize(("step", "has_archive"), [(1, False), (-1, True), (-1, False)])
 def test_lost_additions_that_are_combined_reuse_no_disclosed_text(
     nodes, tmp_path, step, has_archive
 ):
@@ -149,5 +141,12 @@ def test_lost_additions_that_are_combined_reuse_no_disclosed_text(
     shutil.rmtree(pool.path / "corpus")
     options = ("--keep-held-out", f"--last-opened-round={number}")
     result = restore_pool(nodes, tmp_path / "backup", *options, has_archive=has_archive)
-    skip_count = result["future_skip_count"]
-    assert not disclosed_rows & set().union(*add_batches(*paths[::step])[skip_count:])
+    public_paths = set(pool.public_directory.iterdir())
+    segments = invoke_json("pool", "list-data", pool.path)
+    with pytest.raises(HearthlineError, match=r"nothing was published.*--never-added"):
+        add_batches(*paths[::step])
+    assert set(pool.public_directory.iterdir()) == public_paths
+    assert invoke_json("pool", "list-data", pool.path) == segments
+    new_paths = paths[::step] if has_archive else paths[1:]  # an archived record recognizes text
+    batches = add_batches(*new_paths, "--never-added")[result["future_skip_count"] :]
+    assert batches and not disclosed_rows & set().union(*batches)

@@ -3,13 +3,16 @@
 import asyncio
 import contextlib
 import shutil
+from functools import partial
 
 import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
 from hearthline.client.accounts import change_payout_address
+from hearthline.client.log_archive import ArchiveClient
 from hearthline.local.pool import LocalPool
+from hearthline.operations.archive_search import ArchiveSearch
 from hearthline.operations.connection import connect_operator
 from hearthline.operations.restore import RestoreOptions, restore_pool
 from hearthline.operations.settlement import settle_vested_rewards
@@ -24,6 +27,7 @@ from hearthline.protocol.records import Phase
 from hearthline.storage.log_bucket import LogBucket
 from tests.operations.test_log_archive import (
     KEY,
+    can_list,
     check_refusal,
     create_short_timeout_client,
     destroy_coordinator,
@@ -73,7 +77,8 @@ async def test_outdated_bucket_does_not_repeat_a_settlement(tmp_path, monkeypatc
     async with run_until_bucket_outage(tmp_path, monkeypatch) as (cluster, object_store):
         assert (await settle_rewards(cluster.pool)).is_new
         kill_nodes(cluster, "coordinator-0", "storage-0")
-        await restore_copy(cluster, tmp_path / "new", object_store=object_store)
+        options = {"object_store": object_store, "is_archive_current": True}  # which is false
+        await restore_copy(cluster, tmp_path / "new", **options)
         with LocalPool(pool := PoolDirectory(tmp_path / "new")) as nodes:
             nodes.start_servers()
             with pytest.raises(HearthlineError, match="confirm that with --last-settlement 0"):
@@ -95,13 +100,16 @@ async def test_bucket_replaces_stopped_nodes_only_on_request(tmp_path, monkeypat
         assert not result.is_complete and result.final_round_number == cluster.round_number
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows the bucket's outage")
 async def test_outdated_bucket_reissues_no_round(tmp_path, monkeypatch):
     async with run_until_bucket_outage(tmp_path, monkeypatch) as (cluster, object_store):
         for _ in range(2):
             await cluster.open_reveal_window()
         kill_nodes(cluster, "coordinator-0", "storage-0")
-        result = await restore_copy(cluster, tmp_path / "new", object_store=object_store)
+        with pytest.raises(HearthlineError, match=r"had more.* of 20.* final round 1 and"):
+            await restore_copy(cluster, tmp_path / "new", object_store=object_store)
+        assert not (tmp_path / "new").exists()
+        options = {"object_store": object_store, "last_opened_round": cluster.round_number}
+        result = await restore_copy(cluster, tmp_path / "new", **options)
         assert result.next_round_number > cluster.round_number
 
 
@@ -130,8 +138,15 @@ async def test_one_intact_copy_of_each_object_suffices_twice_in_a_row(tmp_path):
             assert account.is_vetted and account.payout_address.address == "address"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no record shows the rollback")
-async def test_rolled_back_disk_does_not_vouch(tmp_path):
+async def restart_storage(cluster, *names):
+    client = ArchiveClient(cluster.client, cluster.pool.secret)
+    for name in names:
+        cluster.processes.restart_node(name)
+        await wait_until(partial(can_list, client, name))
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_rolled_back_disk_does_not_vouch(tmp_path, is_restarted):
     async with run_cluster(tmp_path / "pool", storage_count=1, value_count=1000) as cluster:
         directory = cluster.pool.get_node_directory("storage-0") / "log-archive"
         await set_address(cluster, "compromised", 1)
@@ -143,10 +158,61 @@ async def test_rolled_back_disk_does_not_vouch(tmp_path):
         kill_nodes(cluster, "storage-0")
         shutil.rmtree(directory)
         shutil.move(tmp_path / "snapshot", directory)
-        await restore_pool(cluster.pool.path, RestoreOptions())
+        if is_restarted:
+            await restart_storage(cluster, "storage-0")
+        with pytest.raises(HearthlineError, match=r"\(storage-0\) may have a rolled-back"):
+            await restore_pool(cluster.pool.path, RestoreOptions())
+        await restore_pool(cluster.pool.path, RestoreOptions(last_opened_round=1))
         key = get_public_key(KEY)
         account = await read_restored_pool(cluster.pool.path, lambda item: item.get_account(key))
+        assert account.payout_address is None
+
+
+async def test_new_disk_and_outdated_node_do_not_vouch_for_a_stopped_one(tmp_path):
+    async with run_cluster(tmp_path / "pool", value_count=1000) as cluster:
+        await run_paid_round(cluster)
+        await set_address(cluster, "compromised", 1)
+        await wait_until(lambda: "addresses" in list_versions(cluster, "storage-0"))
+        kill_nodes(cluster, "storage-0")
+        await set_address(cluster, "replacement", 2)
+        kill_nodes(cluster, "coordinator-0", "storage-1", "storage-2")
+        directory = cluster.pool.get_node_directory("storage-1")
+        shutil.rmtree(directory / "log-archive")
+        (directory / "round-number").write_text("1")  # the new disk has seen a round
+        await restart_storage(cluster, "storage-0", "storage-1")
+        path, urls = tmp_path / "new", (cluster.client.urls["storage-0"],)
+        with pytest.raises(HearthlineError, match=r"replaced disk.*stopped or empty: storage-2"):
+            await restore_copy(cluster, path, storage_urls=urls)
+        await restart_storage(cluster, "storage-2")
+        assert (await restore_copy(cluster, path, storage_urls=urls)).is_complete
+        account = await read_restored_pool(path, lambda item: item.get_account(get_public_key(KEY)))
         assert account.payout_address.address == "replacement"
+
+
+async def test_node_that_was_stopped_during_its_removal_does_not_vouch(tmp_path):
+    config = build_local_config(1, 2, PARAMETERS)
+    old_node, new_node = config.storage_nodes
+    async with run_cluster(tmp_path / "pool", value_count=1000, config=config) as cluster:
+        await cluster.coordinator.append_entries([entries.SetStorageNodes((old_node,))])
+        await set_address(cluster, "compromised", 1)
+        kill_nodes(cluster, old_node.name)
+        await cluster.coordinator.append_entries([entries.SetStorageNodes((new_node,))])
+        await set_address(cluster, "replacement", 2)
+        kill_nodes(cluster, "coordinator-0", new_node.name)
+        await restart_storage(cluster, old_node.name)
+        with pytest.raises(HearthlineError, match="no other holder rules that out"):
+            await restore_copy(cluster, tmp_path / "new", storage_urls=(old_node.url,))
+
+
+async def test_running_nodes_without_a_copy_vouch_beside_a_stopped_holder(tmp_path):
+    async with run_cluster(tmp_path / "pool", storage_count=4, value_count=1000) as cluster:
+        for _ in range(2):
+            await run_paid_round(cluster)
+        await set_address(cluster, "address", 1)
+        holder = next(name for name in cluster.names if "addresses" in list_versions(cluster, name))
+        kill_nodes(cluster, "coordinator-0", holder)
+        urls = tuple(cluster.client.urls.values())
+        assert (await restore_copy(cluster, tmp_path / "new", storage_urls=urls)).is_complete
 
 
 async def test_former_holders_do_not_vouch_after_replica_count_falls(tmp_path):
@@ -228,6 +294,42 @@ async def test_returning_coordinator_does_not_overwrite_the_restored_state(tmp_p
         assert list_versions(cluster, "storage-0")[STATE_SLOT] == versions[STATE_SLOT]
 
 
+async def test_coordinator_that_returns_before_its_successor_acknowledges_nothing(tmp_path):
+    async with run_cluster(tmp_path / "pool", storage_count=1, value_count=1000) as cluster:
+        await set_address(cluster, "address", 1)
+        kill_nodes(cluster, "coordinator-0")
+        urls = tuple(cluster.client.urls.values())
+        await restore_copy(cluster, tmp_path / "new", storage_urls=urls)
+        cluster.processes.restart_node("coordinator-0")
+        client = create_short_timeout_client(cluster)
+        await check_refusal(lambda: set_address(cluster, "replacement", 2, client))
+        await check_refusal(lambda: client.append_entries([entries.SetPaused(True)]))
+        kill_nodes(cluster, "coordinator-0")
+        await read_restored_pool(
+            tmp_path / "new", lambda item: item.append_entries([entries.SetPaused(True)])
+        )
+
+
+async def test_change_that_is_acknowledged_during_a_restore_is_kept(tmp_path, monkeypatch):
+    async with run_cluster(tmp_path / "pool", storage_count=1, value_count=1000) as cluster:
+        await set_address(cluster, "compromised", 1)
+        kill_nodes(cluster, "coordinator-0")
+        write_fence = ArchiveSearch.write_fence
+
+        async def write_late_fence(search, progress):
+            monkeypatch.undo()
+            cluster.processes.restart_node("coordinator-0")
+            await set_address(cluster, "replacement", 2)
+            kill_nodes(cluster, "coordinator-0")
+            return await write_fence(search, progress)
+
+        monkeypatch.setattr(ArchiveSearch, "write_fence", write_late_fence)
+        path = tmp_path / "new"
+        await restore_copy(cluster, path, storage_urls=tuple(cluster.client.urls.values()))
+        account = await read_restored_pool(path, lambda item: item.get_account(get_public_key(KEY)))
+        assert account.payout_address.address == "replacement"
+
+
 async def archive_operator_file(cluster, path, command):
     """Run `command` in the new directory `path`, which alone has the file `OPERATOR_FILE`."""
     shutil.copytree(cluster.pool.path, path, ignore=shutil.ignore_patterns("nodes", "logs"))
@@ -248,7 +350,6 @@ async def test_command_archives_the_files_that_no_coordinator_has(tmp_path, comm
         assert await is_operator_file_restored(cluster, tmp_path / "new")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no coordinator has the file")
 async def test_operator_files_return_to_an_emptied_archive(tmp_path):
     async with run_cluster(tmp_path / "pool", storage_count=1, value_count=1000) as cluster:
         await archive_operator_file(cluster, tmp_path / "admin", "apply")

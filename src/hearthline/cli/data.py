@@ -23,6 +23,14 @@ def add_pool_data(
     text_unit: data_options.TextUnitOption = None,
     chat_template: data_options.ChatTemplateOption = None,
     held_out_percent: data_options.HeldOutOption = None,
+    is_never_added: Annotated[
+        bool,
+        typer.Option(
+            "--never-added",
+            help="Required after a restore that may have lost additions: the pool never had any "
+            "of the text that it does not recognize.",
+        ),
+    ] = False,
     as_json: JsonOption = False,
 ) -> None:
     """Add new documents, which become public.
@@ -39,6 +47,7 @@ def add_pool_data(
         options,
         data_options.read_chat_template(chat_template),
         print_progress,
+        is_never_added,
     )
     result = run_as_operator(
         pool_path, lambda connection, pool: add_data(connection, pool, *arguments)

@@ -35,6 +35,14 @@ def restore_stopped_pool(
         str, typer.Option(metavar="URL", help="The server of BUCKET.  [default: Amazon S3]")
     ] = "",
     region: Annotated[str, typer.Option(help="The region of BUCKET.")] = "us-east-1",
+    is_archive_current: Annotated[
+        bool,
+        typer.Option(
+            "--archive-is-current",
+            help="If the remaining copies of the log archive cannot prove it: none was rolled "
+            "back, and they were written until the pool stopped.",
+        ),
+    ] = False,
     last_opened_round: Annotated[
         int | None,
         typer.Option(
@@ -48,8 +56,8 @@ def restore_stopped_pool(
         bool,
         typer.Option(
             "--keep-payout-addresses",
-            help="Only if the pool stopped right after the backup. Also keeps the storage tokens, "
-            "stakes and held-out data, and does not pause the pool.",
+            help="Only if the pool stopped right after the backup, and no disk is rolled back. "
+            "Also keeps the storage tokens, stakes and held-out data, and does not pause the pool.",
         ),
     ] = False,
     keeps_held_out: Annotated[
@@ -75,6 +83,7 @@ def restore_stopped_pool(
     policy = HeldOutPolicy.KEEP if keeps_held_out else HeldOutPolicy.DISCARD
     options = _parse_source(source, endpoint, region)._replace(
         secret_path=secret_path,
+        is_archive_current=is_archive_current,
         last_opened_round=last_opened_round,
         is_planned_move=is_planned_move,
         held_out_policy=HeldOutPolicy.NO_LATER_DATA if has_no_later_data else policy,
@@ -110,13 +119,6 @@ def _describe_result(result: "RestoreResult", options: "RestoreOptions") -> Iter
         f"{result.next_round_number}, and held-out data lasts {result.remaining_round_count:,} "
         "rounds."
     )
-    if result.relies_on_bucket:
-        yield (
-            "No storage node confirms that the bucket is current. If it had an outage when they "
-            "were lost, move nodes/ away, and restore again with --last-opened-round. Otherwise, "
-            "start the nodes; `settle` will ask you to confirm the last settlement."
-        )
-        return
     if result.is_complete:
         yield "The log archive had everything that was acknowledged. Start the coordinators."
         return
@@ -124,8 +126,8 @@ def _describe_result(result: "RestoreResult", options: "RestoreOptions") -> Iter
     if result.future_skip_count:
         yield (
             f"Up to {result.future_skip_count:,} held-out batches of each data segment that you "
-            "add are skipped. Never add text again whose segment `add-data` does not know. Before "
-            "you start a coordinator, see --help for the options that skip fewer batches."
+            "add are skipped, and `add-data` needs --never-added for new text. Before you start a "
+            "coordinator, see --help for the options that skip fewer batches."
         )
     if result.unconfirmed_keys:
         yield (

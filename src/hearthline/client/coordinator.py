@@ -253,6 +253,10 @@ class CoordinatorClient(StatusClient):
         """Return for each data segment the number of batches that further rounds can use."""
         return await self.send_request("/v1/segments/unused-batches", list[int])
 
+    async def count_lost_batches(self) -> int:
+        """Return how many batches a restore has lost of unknown segments. Needs a token."""
+        return await self.send_request("/internal/v1/lost-batches", int)
+
     async def submit_reservation(self, message: Signed[Reservation]) -> Signed[Slot]:
         """Ask once for a slot. `reservations.reserve_slot` also handles the ticket and the draw."""
         return await self.send_request("/v1/reservations", Signed[Slot], message)

@@ -55,6 +55,9 @@ class ArchiveListing(msgspec.Struct, frozen=True):
     versions: dict[str, str]  # by slot
     round_number: int  # the highest that the node has seen
     storage_urls: dict[str, str] = {}  # by node name
+    # Since the start of its process, after which its disk cannot have been rolled back:
+    has_received_state: bool = False
+    first_round_number: int | None = None
 
 
 class ArchiveClient:
@@ -124,7 +127,7 @@ class ArchiveWriter:
 
         names = names[: self.replica_count + _SPARE_HOST_COUNT]
         self._versions = await self._call_quorum(list_versions, names, self.write_quorum)
-        return self._list_latest_versions()
+        return self.list_latest_versions()
 
     def reset_failures(self) -> None:
         """Stop avoiding the nodes whose last request has failed."""
@@ -137,6 +140,10 @@ class ArchiveWriter:
     async def store_object(self, name: ObjectName, content: bytes) -> None:
         """Encrypt `content`, and return once a write quorum holds it."""
         data = await asyncio.to_thread(self._client.cipher.encrypt_object, name, content)
+        await self.store_encrypted_object(name, data)
+
+    async def store_encrypted_object(self, name: ObjectName, data: bytes) -> None:
+        """Return once a write quorum holds `data`."""
         await self._call_quorum(
             lambda node_name: self._write_object(node_name, name, data),
             list(self._versions)[: self.replica_count],
@@ -154,15 +161,15 @@ class ArchiveWriter:
 
     async def repair_copies(self, may_continue: Callable[[], bool]) -> None:
         """Copy each listed object to the holders that lack it, and the state last."""
-        names = [ObjectName(*item) for item in self._list_latest_versions().items()]
+        names = [ObjectName(*item) for item in self.list_latest_versions().items()]
         for name in sorted(names, key=lambda item: item.slot == STATE_SLOT):
-            if (targets := self._list_lacking_holders(name)) and may_continue():
-                sources = [item for item in self._versions if self._has_object(item, name)]
-                if (data := await self._read_intact_object(sources, name)) is not None:
-                    await asyncio.gather(*(self._write_object(key, name, data) for key in targets))
+            targets = self._list_lacking_holders(name)
+            if targets and may_continue() and (data := await self.read_intact_object(name)):
+                await asyncio.gather(*(self._write_object(key, name, data) for key in targets))
 
-    async def _read_intact_object(self, sources: Sequence[str], name: ObjectName) -> bytes | None:
-        for node_name in sources:
+    async def read_intact_object(self, name: ObjectName) -> bytes | None:
+        """Return the encrypted object `name` from a listed node, if one has it intact."""
+        for node_name in [item for item in self._versions if self._has_object(item, name)]:
             try:
                 data = await self._client.read_object(node_name, name)
                 await asyncio.to_thread(self._client.cipher.decrypt_object, name, data)
@@ -171,7 +178,8 @@ class ArchiveWriter:
                 continue
         return None
 
-    def _list_latest_versions(self) -> dict[str, str]:
+    def list_latest_versions(self) -> dict[str, str]:
+        """Return the latest version of each slot on the listed nodes."""
         return select_latest_versions(
             ObjectName(*item) for versions in self._versions.values() for item in versions.items()
         )

@@ -10,12 +10,13 @@ import msgspec
 from hearthline.client.log_archive import ArchiveWriter
 from hearthline.pool import directory as layout
 from hearthline.pool.files import check_stored_file
-from hearthline.pool.log_archive import FIRST_VERSION, ObjectName, format_version
+from hearthline.pool.log_archive import FIRST_VERSION, ObjectDirectory, ObjectName, format_version
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.errors import HearthlineError
 
 FILE_SLOT_PREFIX = "file-"
 
+_HELD_OUT_SLOT_PREFIX = f"{FILE_SLOT_PREFIX}held-out-"
 _PART_SIZE = 2**24  # of a held-out file. Other files can change, so each is one object.
 _PATTERNS = (
     f"{layout.HELD_OUT_DIRECTORY}/{'[0-9a-f]' * 64}",
@@ -54,13 +55,32 @@ async def archive_private_files(
             await writer.store_object(name, content)
 
 
+async def synchronize_file_objects(writer: ArchiveWriter, directory: ObjectDirectory) -> None:
+    """Give `directory` and the archive the file objects that only the other one has.
+
+    Held-out files are excluded, because every coordinator has them as plain files.
+    """
+    local_versions = await asyncio.to_thread(directory.list_versions)
+    for slot, version in writer.list_latest_versions().items():
+        is_kept = slot.startswith(FILE_SLOT_PREFIX) and not slot.startswith(_HELD_OUT_SLOT_PREFIX)
+        is_due = is_kept and local_versions.get(slot, "") < version
+        if is_due and (data := await writer.read_intact_object(name := ObjectName(slot, version))):
+            await asyncio.to_thread(directory.prepare_directory)
+            await asyncio.to_thread(directory.write_object, name, data)
+    for name in map(ObjectName._make, local_versions.items()):
+        is_due = not writer.count_copies(name)
+        if is_due and (data := await asyncio.to_thread(directory.read_object, name)):
+            await writer.store_encrypted_object(name, data)
+
+
 def _list_file_slots(pool_path: Path) -> dict[Path, list[str]]:
     slots = {}
     for pattern in _PATTERNS:
         for path in filter(Path.is_file, sorted(pool_path.glob(pattern))):
             digest = hash_tagged("archived-file", path.relative_to(pool_path).as_posix())
             offsets = range(0, path.stat().st_size, _PART_SIZE) if _is_held_out(path) else (0,)
-            slots[path] = [f"{FILE_SLOT_PREFIX}{digest[:32]}-{n:06}" for n in range(len(offsets))]
+            prefix = _HELD_OUT_SLOT_PREFIX if _is_held_out(path) else FILE_SLOT_PREFIX
+            slots[path] = [f"{prefix}{digest[:32]}-{n:06}" for n in range(len(offsets))]
     return slots
 
 

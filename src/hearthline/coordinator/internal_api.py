@@ -102,10 +102,17 @@ def _moves_storage(entry: StorageEntry | OperatorEntry) -> bool:
 
 @ENDPOINTS.add_endpoint("GET", ARCHIVED_PATH, Accepted)
 async def wait_for_archive(coordinator: Coordinator) -> Accepted:
-    """Wait until the log archive has everything that is logged."""
+    """Wait until the log archive has everything that is logged, and this node has its files."""
     await coordinator.reader.wait_for_barrier()
-    await coordinator.archiver.wait_for_state()
+    await coordinator.archiver.wait_for_new_upload()
     return Accepted()
+
+
+@ENDPOINTS.add_endpoint("GET", "/internal/v1/lost-batches", int)
+async def count_lost_batches(coordinator: Coordinator) -> int:
+    """Get how many batches lost rounds may have taken from a segment that no record shows."""
+    await coordinator.reader.wait_for_barrier()
+    return coordinator.replica.machine.pool.batch_usage.lost_batch_count
 
 
 @ENDPOINTS.add_endpoint("GET", "/internal/v1/storage-keys", StorageKeys, caller="storage")

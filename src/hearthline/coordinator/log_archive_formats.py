@@ -65,6 +65,7 @@ class StateObject(msgspec.Struct, frozen=True, kw_only=True):
 
     format_version: Literal[1] = 1
     progress: Progress
+    unix_time_s: float  # only for the operator to read
     genesis_json: bytes
     config_toml: bytes
     storage_nodes: tuple[StorageNode, ...]

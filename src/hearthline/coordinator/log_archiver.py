@@ -20,7 +20,7 @@ import msgspec
 
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.log_archive import ArchiveClient, ArchiveWriter
-from hearthline.client.private_files import archive_private_files
+from hearthline.client.private_files import archive_private_files, synchronize_file_objects
 from hearthline.client.retries import compute_backoff_s
 from hearthline.client.storage_transport import StorageTransport
 from hearthline.client.wire import ARCHIVED_PATH
@@ -31,12 +31,14 @@ from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.timing import ARCHIVE_DELAY_S, ARCHIVE_REPAIR_INTERVAL_S
 from hearthline.pool.directory import PoolDirectory
-from hearthline.pool.log_archive import ADDRESSES_SLOT, STATE_SLOT, ObjectName
+from hearthline.pool.log_archive import ADDRESSES_SLOT, STATE_SLOT, ObjectDirectory, ObjectName
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.records import Phase
 from hearthline.timing import CHECK_INTERVAL_S, RESEND_TIMEOUT_S
+
+_FILE_COPIES_DIRECTORY = "operator-files"
 
 _logger = logging.getLogger(__name__)
 
@@ -64,6 +66,8 @@ class LogArchiver:
         self._storage_version: int | None = None  # of the nodes in `_storage`
         self._client = ArchiveClient(self._storage, pool.secret)
         self._writer = ArchiveWriter(self._client, 1)
+        # Copies of the operator's files, for an archive that loses them.
+        self._file_objects = ObjectDirectory(pool.get_node_directory(name), _FILE_COPIES_DIRECTORY)
         # What the archive is known to hold.
         self._progress = Progress()
         self._state_index = 0
@@ -75,7 +79,9 @@ class LogArchiver:
         # What requests wait for.
         self._required_state_index = 0
         self._required_ledger_version = -1
+        self._required_state_attempt = 0
         self._attempt_count = 0
+        self._state_attempt = 0  # the last that has uploaded a state
         self._failed_attempt = 0
 
     def get_max_round_number(self) -> int | None:
@@ -86,6 +92,11 @@ class LogArchiver:
         """Wait until the archive has the effects of all applied records, or raise `unavailable`."""
         index = self._required_state_index = self._replica.position.index
         await self._wait_until(lambda: self._state_index >= index)
+
+    async def wait_for_new_upload(self) -> None:
+        """Like `wait_for_state`, but also until this node has copies of the archived files."""
+        attempt = self._required_state_attempt = self._attempt_count + 1
+        await self._wait_until(lambda: self._state_attempt >= attempt)
 
     async def wait_for_addresses(self) -> None:
         """Wait until the archive has every applied payout address."""
@@ -173,9 +184,12 @@ class LogArchiver:
         pool = self._replica.machine.pool
         return Progress(pool.next_round_number, pool.storage_version, pool.final_round_number)
 
+    def _is_state_requested(self) -> bool:
+        is_behind = self._state_index < self._required_state_index
+        return is_behind or self._state_attempt < self._required_state_attempt
+
     def _is_state_outdated(self) -> bool:
-        is_requested = self._state_index < self._required_state_index
-        return is_requested or self._progress != self._get_progress()
+        return self._is_state_requested() or self._progress != self._get_progress()
 
     def _is_opening_blocked(self) -> bool:
         machine = self._replica.machine
@@ -187,8 +201,7 @@ class LogArchiver:
         replica, due_time = self._replica, math.inf
         while True:
             is_requested = (
-                self._state_index < self._required_state_index
-                or self._ledger_version < self._required_ledger_version
+                self._is_state_requested() or self._ledger_version < self._required_ledger_version
             )
             if is_requested or self._is_opening_blocked() or self.failure:
                 due_time = 0
@@ -233,7 +246,7 @@ class LogArchiver:
             await self._reader.wait_for_barrier()
         if self._storage_version != self._replica.machine.pool.storage_version:
             return  # the next attempt lists the new nodes
-        if self._is_state_outdated() or not archived.next_round_number:
+        if self._is_state_outdated() or archived < self._progress:  # storage has lost it
             await self._upload_state(archived)
         else:
             await self._upload_addresses()
@@ -251,6 +264,7 @@ class LogArchiver:
         }
         state = StateObject(
             progress=progress,
+            unix_time_s=time.time(),
             genesis_json=self._pool.genesis_json,
             config_toml=self._config_toml,
             storage_nodes=pool.storage_nodes,
@@ -266,6 +280,7 @@ class LogArchiver:
             ),
         )
         await self._upload_ledger(state.ledger, archived)
+        await synchronize_file_objects(writer, self._file_objects)
         await archive_private_files(writer, self._pool.path, min_copy_count=1)
         name = ObjectName(STATE_SLOT, progress.format_version(index))
         await writer.store_object(name, content := msgspec.msgpack.encode(state))
@@ -274,6 +289,7 @@ class LogArchiver:
         self._membership, self._holder_urls = membership, writer.list_holder_urls(STATE_SLOT)
         self._progress, self._state_index, self._ledger_version = progress, index, ledger_version
         self._settlement_count, self._retired_keys = settlement_count, retired_keys
+        self._state_attempt = self._attempt_count
 
     async def _update_former_holders(self, name: ObjectName, content: bytes) -> None:
         """Their last state names the former nodes and quorum, so a restore would trust it.

@@ -20,7 +20,7 @@ from hearthline.coordinator.ledger_tables import (
     read_prepaid_amounts,
     read_summaries,
 )
-from hearthline.coordinator.log_archive_formats import OpenRound
+from hearthline.coordinator.log_archive_formats import OpenRound, Progress
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import LOG_START
@@ -55,7 +55,7 @@ class LostHistory(NamedTuple):
 
     last_opened_round: int
     is_complete: bool = False  # nothing was acknowledged, and only `open_round` disclosed batches
-    relies_on_bucket: bool = False  # for `is_complete`, since too few storage nodes answer
+    is_unproven: bool = False  # only the operator's statement supports `is_complete`
     keeps_credentials: bool = False  # payout addresses, storage tokens and stakes
     held_out_policy: HeldOutPolicy = HeldOutPolicy.DISCARD
     open_round: OpenRound = OpenRound()  # of an archived state; a backup replays its own
@@ -132,7 +132,7 @@ def rebase_database(pool: PoolDirectory, path: Path, history: LostHistory) -> Po
             state.progress.prepaid_amounts = read_prepaid_amounts(connection)
             machine_state = machine.get_checkpoint()
             assert machine_state is not None
-            is_certain = history.is_complete and not history.relies_on_bucket
+            is_certain = history.is_complete and not history.is_unproven
             may_lack_settlements = replica.may_lack_settlements or not is_certain
             checkpoint = Checkpoint(
                 LOG_START, state.final_round_number, machine_state, {}, may_lack_settlements
@@ -167,6 +167,12 @@ def compute_batch_usage(
     if policy is not HeldOutPolicy.NO_LATER_DATA:
         usage.lost_batch_count += lost_count
     return usage
+
+
+def compute_fence(progress: Progress) -> Progress:
+    """Return a bound above each successor of the state at `progress`, and below its restores."""
+    storage_version = progress.storage_version + _STORAGE_VERSIONS_PER_ROUND
+    return Progress(progress.next_round_number + 1, storage_version)
 
 
 def _replace_storage_nodes(

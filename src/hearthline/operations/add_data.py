@@ -53,6 +53,7 @@ async def add_data(
     overrides: Mapping[str, Any],
     chat_template: str | None = None,
     report_progress: Callable[[str], None] = lambda message: None,
+    is_never_added: bool = False,
 ) -> DataAddition:
     """Publish the documents in `paths` that are new to the pool. Repeating a call adds nothing.
 
@@ -61,6 +62,7 @@ async def add_data(
     published first: its training file may already be public, so it is never split again.
     An interrupted addition may be a cancelled one, so `paths` must have all of its documents.
     A call without `paths` completes it too, unless the pool has been restored since.
+    After a restore that may have lost additions, unknown documents need `is_never_added`.
     """
     options, report = CorpusOptions(**overrides), DataReport()
     async with lock_file(pool.path / DATA_LOCK_FILE):
@@ -79,6 +81,7 @@ async def add_data(
                     "the restore; repeat it with its files, or discard it with `withdraw-data`"
                 )
         if paths:
+            has_lost_data = await connection.coordinator.count_lost_batches() > 0
             segments += await asyncio.to_thread(
                 _build_segments,
                 pool,
@@ -90,6 +93,7 @@ async def add_data(
                 chat_template,
                 report,
                 report_progress,
+                has_lost_data and not is_never_added,
             )
         report.notes += (
             f"The documents of withdrawn segment {record.segment_index} count as duplicates since "
@@ -256,6 +260,7 @@ def _build_segments(
     chat_template: str | None,
     report: DataReport,
     report_progress: Callable[[str], None],
+    may_be_public: bool,
 ) -> list[DataSegment]:
     """Return the new segment, or none if the pool has every document in `paths`."""
     # These import transformers, which takes seconds.
@@ -283,6 +288,7 @@ def _build_segments(
         evaluation_batches=[decode_tokens(row_count, length, evaluation_set)],
         report_progress=ProgressReporter("Tokenizing", report_progress).report_share,
         report_line=report_progress,
+        may_be_public=may_be_public,
     )
     try:
         return [builder.build_segment(sources, inherited).segment]

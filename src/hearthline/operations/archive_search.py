@@ -11,11 +11,14 @@ import aiohttp
 import msgspec
 
 from hearthline.client.failover import REQUEST_ERRORS
-from hearthline.client.log_archive import ArchiveClient
+from hearthline.client.log_archive import ArchiveClient, ArchiveListing
 from hearthline.client.storage_transport import StorageTransport
-from hearthline.coordinator.log_archive_formats import StateObject
+from hearthline.coordinator.log_archive_formats import Progress, StateObject, parse_progress
 from hearthline.pool.directory import NODES_DIRECTORY
 from hearthline.pool.log_archive import (
+    ADDRESSES_SLOT,
+    FENCE_SLOT,
+    FIRST_VERSION,
     LOG_ARCHIVE_DIRECTORY,
     STATE_SLOT,
     ObjectDirectory,
@@ -30,17 +33,31 @@ from hearthline.storage.round_file import read_round_number
 
 
 class _Copy(NamedTuple):
-    """The objects of one storage node, or of the bucket."""
+    """The objects of one storage node, or of the bucket, whose `node_name` is empty."""
 
-    node_name: str | None
-    versions: dict[str, str]
-    round_number: int  # the highest that the node has seen
+    listing: ArchiveListing
     read_object: Callable[[ObjectName], Awaitable[bytes | None]]
+    # Writes an object, and returns the versions that follow the write. None for the bucket.
+    write_object: Callable[[ObjectName, bytes], Awaitable[dict[str, str]]] | None = None
     configured_url: str | None = None  # in pool.toml, of the node whose data directory this is
 
 
 async def _read_local_object(directory: ObjectDirectory, name: ObjectName) -> bytes | None:
     return await asyncio.to_thread(directory.read_object, name)
+
+
+async def _write_local_object(
+    directory: ObjectDirectory, name: ObjectName, data: bytes
+) -> dict[str, str]:
+    await asyncio.to_thread(directory.write_object, name, data)
+    return directory.list_versions()
+
+
+def _has_run_since(listing: ArchiveListing, state: StateObject) -> bool:
+    """Return whether the node still has each state that it acknowledged after `state`."""
+    first_number = listing.first_round_number
+    is_older = first_number is not None and first_number + 1 < state.progress.next_round_number
+    return is_older or listing.has_received_state
 
 
 class ArchiveSearch:
@@ -56,11 +73,17 @@ class ArchiveSearch:
     @property
     def seen_round_number(self) -> int:
         """The highest round that a storage node has seen."""
-        return max((copy.round_number for copy in self._copies), default=0)
+        return max((copy.listing.round_number for copy in self._copies), default=0)
+
+    @property
+    def fenced_round_number(self) -> int:
+        """The round with which an earlier restore continued, even if its pool never started."""
+        version = self.list_versions().get(FENCE_SLOT, FIRST_VERSION)
+        return parse_progress(version).next_round_number
 
     def list_versions(self) -> dict[str, str]:
         """Return the highest version of each slot."""
-        items = (item for copy in self._copies for item in copy.versions.items())
+        items = (item for copy in self._copies for item in copy.listing.versions.items())
         return select_latest_versions(ObjectName(*item) for item in items)
 
     async def add_nodes(self, urls: Iterable[str]) -> None:
@@ -74,9 +97,8 @@ class ArchiveSearch:
                 self.failures[url] = str(error) or type(error).__name__
                 return
             read_object = partial(self._client.read_object, url)
-            name = listing.node_name
-            self._copies.append(_Copy(name, listing.versions, listing.round_number, read_object))
-            self.storage_urls[name] = url
+            self._copies.append(_Copy(listing, read_object, partial(self._write_object, url)))
+            self.storage_urls[listing.node_name] = url
             await self.add_nodes(listing.storage_urls.values())
 
         new_urls = {url.rstrip("/") for url in urls} - known_urls.keys()
@@ -88,9 +110,11 @@ class ArchiveSearch:
         for path in sorted(pool_path.glob(f"{NODES_DIRECTORY}/*/{LOG_ARCHIVE_DIRECTORY}")):
             directory, round_number = ObjectDirectory(path.parent), read_round_number(path.parent)
             read_object = partial(_read_local_object, directory)
-            name, versions = path.parent.name, directory.list_versions()
-            url = configured_urls.get(name)
-            self._copies.append(_Copy(name, versions, round_number, read_object, url))
+            write_object, name = partial(_write_local_object, directory), path.parent.name
+            listing = ArchiveListing(name, directory.list_versions(), round_number)
+            self._copies.append(
+                _Copy(listing, read_object, write_object, configured_urls.get(name))
+            )
 
     async def add_bucket(self, config: ObjectStoreConfig, pool_id: Digest | None) -> None:
         """Add the archive in the bucket whose state the secret decrypts, if there is one."""
@@ -103,7 +127,8 @@ class ArchiveSearch:
                 )
                 with suppress(HearthlineError):
                     self._client.cipher.decrypt_object(name, data)
-                    self._copies.append(_Copy(None, versions, 0, bucket.read_archive_object))
+                    listing = ArchiveListing("", versions, 0)
+                    self._copies.append(_Copy(listing, bucket.read_archive_object))
                     self.bucket = bucket
                     return
         self.failures[f"s3://{config.bucket}"] = "it has no archive that the secret decrypts"
@@ -117,38 +142,66 @@ class ArchiveSearch:
             await self.add_nodes(node.url for node in state.storage_nodes)
         return state
 
-    def describe_doubt(
-        self, state: StateObject, seen_round_number: int, *, trusts_bucket: bool = False
-    ) -> str | None:
-        """Return why the pool may have archived a later state than `state`; else None.
+    def describe_doubt(self, state: StateObject, *, trusts_disks: bool = False) -> str | None:
+        """Return why the copies do not prove that `state` is the latest; else None.
 
-        The bucket lags while it fails, so it replaces the nodes only with `trusts_bucket`.
+        A later state would be on a write quorum. That can consist of the hosts that do not answer,
+        and of one that answers from a rolled-back or replaced disk. The bucket lags while it fails,
+        so it only makes up for that disk, as `trusts_disks` does.
         """
-        next_round_number = state.progress.next_round_number
-        if (
-            seen_round_number := max(seen_round_number, self.seen_round_number)
-        ) > next_round_number:
-            return f"it ends before round {next_round_number}, but {seen_round_number} has opened"
         # A node that has seen no round has a new disk, so it does not vouch for its former one.
         # Nor does the directory that a node has left behind when it moved to another URL.
         urls = {node.name: node.url for node in state.storage_nodes}
-        names = {
-            copy.node_name
+        is_new_pool = state.progress.next_round_number == 1
+        listings = [
+            copy.listing
             for copy in self._copies
-            if (copy.round_number or copy.versions or next_round_number == 1)
-            and copy.configured_url in (None, urls.get(copy.node_name or ""))
-        }
+            if (copy.listing.round_number or copy.listing.versions or is_new_pool)
+            and copy.listing.node_name in urls
+            and copy.configured_url in (None, urls[copy.listing.node_name])
+        ]
+        names = {listing.node_name for listing in listings}
         missing_nodes = [node for node in state.storage_nodes if node.name not in names]
         host_count = len({node.host or node.name for node in missing_nodes})
-        if host_count >= state.write_quorum and not (self.bucket and trusts_bucket):
-            missing_names = ", ".join(node.name for node in missing_nodes[:10])
+        missing_names = ", ".join(node.name for node in missing_nodes[:10])
+        if host_count >= state.write_quorum:
             return f"storage nodes that are stopped or empty may have had more ({missing_names})"
+        names -= {listing.node_name for listing in listings if _has_run_since(listing, state)}
+        if names and host_count + 1 >= state.write_quorum and not (self.bucket or trusts_disks):
+            return (
+                f"a storage node that has stopped since ({', '.join(sorted(names)[:10])}) may have "
+                "a rolled-back or replaced disk, and no other holder rules that out"
+                + (f" (stopped or empty: {missing_names})" if missing_nodes else "")
+            )
         return None
+
+    async def write_fence(self, progress: Progress) -> bool:
+        """Make the storage nodes refuse every state below `progress`.
+
+        Return whether the search is still current: no node has got a later state or address.
+        """
+        name, versions = ObjectName(FENCE_SLOT, progress.format_version(0)), self.list_versions()
+        data = self._client.cipher.encrypt_object(name, b"")
+        writes = (copy.write_object(name, data) for copy in self._copies if copy.write_object)
+        try:
+            node_versions = await asyncio.gather(*writes)
+        except REQUEST_ERRORS as error:
+            message = f"a storage node has failed during the restore ({error}); retry"
+            raise HearthlineError(message) from error
+        return all(
+            item.get(slot, "") <= versions.get(slot, "")
+            for item in node_versions
+            for slot in (STATE_SLOT, ADDRESSES_SLOT)
+        )
+
+    async def _write_object(self, url: str, name: ObjectName, data: bytes) -> dict[str, str]:
+        await self._client.write_object(url, name, data)
+        return (await self._client.list_objects(url)).versions
 
     async def read_object(self, name: ObjectName) -> bytes:
         """Return the content of the first intact copy of `name`."""
         for copy in self._copies:
-            if copy.versions.get(name.slot) == name.version:
+            if copy.listing.versions.get(name.slot) == name.version:
                 with suppress(*REQUEST_ERRORS, HearthlineError):
                     if (data := await copy.read_object(name)) is not None:
                         return self._client.cipher.decrypt_object(name, data)

@@ -66,12 +66,12 @@ async def archive_directory(
     connection: PoolClients, pool: PoolDirectory, changed_path: Path | None = None
 ) -> None:
     """Return once the archive has all that is logged, and the private files of `pool`."""
-    await connection.wait_for_archive()
     if not pool.config.disable_log_archive:
         replica_count = (await connection.coordinator.get_parameters()).replica_count
         writer = ArchiveWriter(ArchiveClient(connection.storage, pool.secret), replica_count)
         await writer.list_holders()
         await archive_private_files(writer, pool.path, writer.write_quorum, changed_path)
+    await connection.wait_for_archive()  # the coordinator then keeps a copy of the files
 
 
 @asynccontextmanager

@@ -5,6 +5,7 @@ import shutil
 import sqlite3
 from collections.abc import Iterator
 from contextlib import closing, contextmanager, suppress
+from datetime import UTC, datetime
 from pathlib import Path
 from typing import NamedTuple
 
@@ -16,7 +17,12 @@ from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
 from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.log_archive_formats import OpenRound, StateObject, read_round_slots
-from hearthline.coordinator.restore import HeldOutPolicy, LostHistory, rebase_database
+from hearthline.coordinator.restore import (
+    HeldOutPolicy,
+    LostHistory,
+    compute_fence,
+    rebase_database,
+)
 from hearthline.operations.administration import fetch_storage_reports
 from hearthline.operations.archive_download import (
     build_archived_config,
@@ -53,8 +59,9 @@ class RestoreOptions(NamedTuple):
     object_store: ObjectStoreConfig | None = None
     pool_id: Digest | None = None  # spares the search of the whole bucket
     secret_path: Path | None = None
+    is_archive_current: bool = False  # stated by the operator, where the copies do not prove it
     last_opened_round: int | None = None
-    is_planned_move: bool = False  # nothing was acknowledged after the backup
+    is_planned_move: bool = False  # nothing followed the backup, and no disk is rolled back
     held_out_policy: HeldOutPolicy = HeldOutPolicy.DISCARD
 
 
@@ -64,11 +71,15 @@ class RestoreResult(msgspec.Struct, frozen=True):
     final_round_number: int
     next_round_number: int
     is_complete: bool  # the archive had everything that was acknowledged
-    relies_on_bucket: bool  # `is_complete` holds only if the bucket had no outage at the end
     remaining_round_count: int
     future_skip_count: int  # the most held-out batches of each segment that is not published yet
     unconfirmed_keys: list[PublicKey]  # whose stakes need `ConfirmStakes`
     missing_files: list[str]  # in the pool directory
+
+
+class _ArchiveChangedError(HearthlineError):
+    def __init__(self) -> None:
+        super().__init__("the log archive changes during the restore; stop every coordinator")
 
 
 async def restore_pool(pool_path: Path, options: RestoreOptions) -> RestoreResult:
@@ -77,6 +88,12 @@ async def restore_pool(pool_path: Path, options: RestoreOptions) -> RestoreResul
     Intact files are kept, pool.toml included. The latest state of the archive is used if no later
     one can exist. Otherwise the later of that state and the backup is, with `last_opened_round`.
     """
+    with suppress(_ArchiveChangedError):  # the first attempt's fence stops further changes
+        return await _attempt_restore(pool_path, options)
+    return await _attempt_restore(pool_path, options)
+
+
+async def _attempt_restore(pool_path: Path, options: RestoreOptions) -> RestoreResult:
     backup_path = options.backup_path
     manifest = read_manifest(backup_path) if backup_path else None
     options = options._replace(pool_id=manifest.pool_id) if manifest else options
@@ -118,7 +135,9 @@ async def restore_pool(pool_path: Path, options: RestoreOptions) -> RestoreResul
             state = _rebase_inputs(inputs, pool_path, history, backup_path)
             blobs = _list_public_blobs(inputs, state, pool_path)
             await download_public_files(search, session, blobs, pool_path / layout.PUBLIC_DIRECTORY)
-            if history.is_complete:
+            if archived and history.is_complete:
+                if not await search.write_fence(compute_fence(archived.progress)):
+                    raise _ArchiveChangedError
                 segments.adopt_logged_segments(pool_path, state.data, state.batch_usage.used_counts)
             _install_state(inputs, state, pool_path)
     return _build_result(inputs, state, pool_path, history)
@@ -142,7 +161,7 @@ async def _search_archive(
         await search.add_bucket(options.object_store, options.pool_id)
     await search.add_nodes(urls.values())
     state = await search.find_state()
-    is_doubtful = state is None or search.describe_doubt(state, 0)
+    is_doubtful = state is None or search.describe_doubt(state)
     if is_doubtful and config and config.object_store and not options.object_store:
         with suppress(HearthlineError):  # this machine may have no credentials
             await search.add_bucket(
@@ -172,33 +191,49 @@ def _choose_source(
     seen_round = max(seen_round, search.seen_round_number)
     backup_round = manifest.opened_round_number if manifest else 0
     last_round = options.last_opened_round
-    doubt: str | None = "no storage node or bucket that answers has this pool's"
+    problem = "no storage node or bucket that answers has this pool's archive"
     if archived is not None:
-        min_round = max(seen_round, backup_round, last_round or 0)
-        trusts_bucket = options.object_store is not None and last_round is None
-        if not (doubt := search.describe_doubt(archived, min_round, trusts_bucket=trusts_bucket)):
+        next_round = archived.progress.next_round_number
+        doubt = search.describe_doubt(archived, trusts_disks=options.is_planned_move)
+        if (min_round := max(seen_round, backup_round, last_round or 0)) > next_round:
+            problem = f"it ends before round {next_round}, but {min_round} has opened"
+        elif doubt and not options.is_archive_current:
+            problem = (
+                f"{doubt}. {_describe_state(archived)} Pass --archive-is-current only if no disk "
+                "was rolled back, and these copies were written until the pool stopped"
+            )
+        else:
             return archived, LostHistory(
-                archived.progress.next_round_number,
+                next_round,
                 is_complete=True,
-                relies_on_bucket=search.describe_doubt(archived, min_round) is not None,
+                is_unproven=doubt is not None,
                 keeps_credentials=True,
                 open_round=archived.open_round,
             )
-        if archived.progress.next_round_number <= backup_round:
+        if next_round <= backup_round:
             archived = None
     if last_round is None:
         raise HearthlineError(
-            f"the log archive does not tell which rounds have opened: {doubt}. Start the storage "
-            "nodes and retry. If they are lost, name a current bucket as s3://BUCKET, or pass "
+            f"the log archive does not tell which rounds have opened: {problem}. Start all storage "
+            "nodes and retry. If they are lost, name the bucket as s3://BUCKET, or pass "
             "--last-opened-round with the highest round number in the nodes' logs or in the output "
             "of an earlier restore, plus 1"
         )
     policy = HeldOutPolicy.NO_LATER_DATA if options.is_planned_move else options.held_out_policy
     return archived, LostHistory(
-        last_round if last_round >= seen_round else seen_round + 1,
+        max(last_round if last_round >= seen_round else seen_round + 1, search.fenced_round_number),
         keeps_credentials=options.is_planned_move,
         held_out_policy=policy,
         open_round=archived.open_round if archived else OpenRound(),
+    )
+
+
+def _describe_state(archived: StateObject) -> str:
+    time = datetime.fromtimestamp(archived.unix_time_s, UTC)
+    return (
+        f"The latest state is of {time:%Y-%m-%d %H:%M:%S} UTC, with final round "
+        f"{archived.progress.final_round_number} and {len(archived.ledger.settlement_slots)} "
+        "settlement(s)."
     )
 
 
@@ -277,7 +312,6 @@ def _build_result(
         state.final_round_number,
         state.next_round_number,
         history.is_complete,
-        history.relies_on_bucket,
         state.remaining_round_count,
         max([usage.lost_batch_count, *skip_counts]),
         sorted(key for key, stake in state.stakes.items() if stake.unconfirmed),

@@ -24,6 +24,7 @@ from hearthline.protocol.errors import HearthlineError
 LOG_ARCHIVE_DIRECTORY = "log-archive"
 STATE_SLOT = "state"
 ADDRESSES_SLOT = "addresses"
+FENCE_SLOT = "fence"  # no state or addresses with a lower version are acknowledged
 FIRST_VERSION = "0"  # also the only version of an immutable object
 
 _NAME_PATTERN = re.compile(r"([a-z][a-z0-9-]{0,99})\.([0-9-]{1,99})")
@@ -82,10 +83,10 @@ class ObjectCipher:
 
 
 class ObjectDirectory:
-    """The objects in `node_directory`. Each file starts with the digest of its remainder."""
+    """The objects in `node_directory`/`name`. Each file starts with the digest of its remainder."""
 
-    def __init__(self, node_directory: Path) -> None:
-        self._path = node_directory / LOG_ARCHIVE_DIRECTORY
+    def __init__(self, node_directory: Path, name: str = LOG_ARCHIVE_DIRECTORY) -> None:
+        self._path = node_directory / name
         self._lock = threading.Lock()  # a listing during a replacement could miss both versions
 
     def prepare_directory(self) -> None:
@@ -98,6 +99,13 @@ class ObjectDirectory:
         """Return the highest version of each slot."""
         with self._lock:
             return select_latest_versions(self._list_names())
+
+    def is_fenced(self, name: ObjectName) -> bool:
+        """Return whether `name` is from a coordinator that a restore has replaced."""
+        if name.slot not in (STATE_SLOT, ADDRESSES_SLOT):
+            return False
+        with self._lock:
+            return any(name.version < fence.version for fence in self._list_names(FENCE_SLOT))
 
     def read_object(self, name: ObjectName) -> bytes | None:
         """Return the object `name`, or None if it is missing or corrupt."""

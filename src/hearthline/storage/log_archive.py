@@ -53,6 +53,7 @@ class LogArchiveService:
         self._write_count = 1  # the objects from before the start count as one write
         self._mirrored_count = 0
         self._is_mirror_slow = False
+        self._has_received_state = False
         self._notifier = Notifier()
 
     def add_routes(self, application: web.Application) -> None:
@@ -113,13 +114,17 @@ class LogArchiveService:
 
     async def _list_objects(self, request: web.Request) -> web.Response:
         self._check_signature(request)
+        has_received_state = self._has_received_state  # `versions` must include that state
         versions = await self._disk.run_read(self._directory.list_versions)
-        context = self._context
-        return service.encode_response(
-            ArchiveListing(
-                context.name, versions, self._round_file.round_number, context.peers.urls
-            )
+        listing = ArchiveListing(
+            self._context.name,
+            versions,
+            self._round_file.round_number,
+            self._context.peers.urls,
+            has_received_state,
+            self._round_file.first_round_number,
         )
+        return service.encode_response(listing)
 
     async def _get_object(self, request: web.Request) -> web.Response:
         self._check_signature(request)
@@ -135,6 +140,11 @@ class LogArchiveService:
             raise RefusedError(ErrorCode.MALFORMED, "the body does not match body_digest")
         write_object = partial(self._directory.write_object, name, data)
         await self._disk.run_operation(write_object, is_slow=True)
+        # After the write, so that a restore which lists after its fence sees all acknowledged ones.
+        if await self._disk.run_read(partial(self._directory.is_fenced, name)):
+            message = "the pool was restored, so this coordinator is outdated; move its data away"
+            raise RefusedError(ErrorCode.UNAVAILABLE, message)
+        self._has_received_state |= name.slot == STATE_SLOT
         self._write_count = write_count = self._write_count + 1
         self._notifier.notify_all()
         # While the bucket fails, it lags instead of stopping the pool.

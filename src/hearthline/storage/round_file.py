@@ -22,6 +22,7 @@ class RoundFile:
 
     def __init__(self, context: NodeContext) -> None:
         self.round_number = read_round_number(context.store.directory)
+        self.first_round_number: int | None = None  # that this process has seen
         self._context = context
         self._path = context.store.directory / _FILE_NAME
         with suppress(OSError):
@@ -30,6 +31,8 @@ class RoundFile:
     async def record_rounds(self) -> None:
         """Write each higher round number, until cancelled."""
         context = self._context
+        if self.first_round_number is None:
+            self.first_round_number = context.status.round_number
         while True:
             await context.wait_for_status(lambda status: status.round_number > self.round_number)
             number = context.status.round_number

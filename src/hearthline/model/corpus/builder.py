@@ -70,6 +70,7 @@ class SegmentBuilder:
     has been read, with the seconds spent on it. `report_line` announces later steps.
     `open_segments` are those of the open round, whose batches stay private despite a withdrawal.
     `pending_records` are the unpublished `records`, all of whose documents the input must have.
+    With `may_be_public`, a lost segment may have had the new documents, so they are refused.
     """
 
     def __init__(
@@ -86,6 +87,7 @@ class SegmentBuilder:
         evaluation_batches: Sequence[Tokens] = (),
         report_progress: Callable[[float, float], None] = lambda share, elapsed_s: None,
         report_line: Callable[[str], None] = lambda line: None,
+        may_be_public: bool = False,
     ) -> None:
         self._pool_path = pool_path
         self._secret = secret
@@ -95,6 +97,7 @@ class SegmentBuilder:
         self._records = records
         self._report_progress = report_progress
         self._report_line = report_line
+        self._may_be_public = may_be_public
         self._duplicates = DuplicateFilter(secret, records, pending_records, report)
         shape = plan.batch_sequence_count, plan.sequence_length
         self._pool_text = PoolText(
@@ -103,7 +106,10 @@ class SegmentBuilder:
 
     def build_segment(self, sources: Sequence[Source], options: CorpusOptions) -> BuiltSegment:
         """Write the files and the record for the new documents in `sources`."""
-        with tempfile.TemporaryFile(dir=self._pool_path) as file:
+        with (
+            tempfile.TemporaryFile(dir=self._pool_path) as file,
+            tempfile.TemporaryFile(dir=self._pool_path) as private_file,
+        ):
             documents = self._read_all_documents(sources, options)
             spool = Spool(file, self._tokenizer, self._duplicates.select_new_documents(documents))
             self._duplicates.check_pending_records(self._pool_path)
@@ -112,15 +118,19 @@ class SegmentBuilder:
             row_count = spool.count_rows(usable)
             self._plan = fit_batch_size(self._plan, row_count, options.held_out_percent)
             splitter = Splitter(spool, self._tokenizer, self._plan, self._report, usable)
-            pool_share = None
+            pool_share, private_spool = None, spool
             if self._records:
                 self._report_line("Comparing the new documents with the pool's data")
-                kept, eligible = self._compare_with_pool(spool, usable, splitter)
+                kept, eligible, is_repetitive = self._compare_with_pool(spool, usable, splitter)
                 pool_share = self._records[0].held_out_share
+                if is_repetitive.any():
+                    private_spool = self._pool_text.remove_public_passages(
+                        spool, is_repetitive, private_file
+                    )
             held_out, share = splitter.choose_held_out(
-                kept, eligible, options.held_out_percent, pool_share
+                kept, eligible, private_spool.sizes, options.held_out_percent, pool_share
             )
-            built = self._write_files(spool, kept & ~held_out, held_out)
+            built = self._write_files(spool, kept & ~held_out, private_spool, held_out)
             self._describe_documents(spool, kept, kept & ~held_out)
         record = SegmentRecord(
             built.segment,
@@ -198,9 +208,15 @@ class SegmentBuilder:
         self._report.record_omission(reason, count=int((kept & dropped).sum()))
         return kept & ~dropped
 
-    def _compare_with_pool(self, spool: Spool, kept: Mask, splitter: Splitter) -> tuple[Mask, Mask]:
-        """Return the documents that expose no held-out text, and those of them that are private."""
-        is_exposing, is_public, is_clearly_new = self._pool_text.compare_documents(spool, kept)
+    def _compare_with_pool(
+        self, spool: Spool, kept: Mask, splitter: Splitter
+    ) -> tuple[Mask, Mask, Mask]:
+        """Return the documents that expose no held-out text, and two subsets of them.
+
+        The first can be held out. The second has those of the first that are largely public.
+        """
+        comparison = self._pool_text.compare_documents(spool, kept)
+        is_exposing, is_public, is_clearly_new, is_repetitive = comparison
         is_known = kept & (is_exposing | is_public)
         is_new = kept & ~is_known
         # Known files always leave some text that is in neither split: it filled no whole batch.
@@ -209,17 +225,27 @@ class SegmentBuilder:
             self._report.duplicate_count += int(is_known.sum())
             self._drop_documents(kept, is_new, "too few new documents for a segment")
             raise NoNewDocumentsError
+        if self._may_be_public:
+            raise HearthlineError(
+                f"a restore may have lost additions, so {is_new.sum():,} documents that the pool "
+                "has no record of may be public or disclosed; nothing was published. Omit every "
+                "file whose text was added after the restored backup, and pass --never-added"
+            )
         kept = self._drop_documents(kept, is_exposing, "the document repeats held-out text")
         splitter.defer_documents(~is_clearly_new)
-        return kept, self._pool_text.select_private_documents(spool, kept, is_public)
+        eligible = self._pool_text.select_private_documents(spool, kept, is_public)
+        return kept, eligible, eligible & is_repetitive
 
-    def _write_files(self, spool: Spool, training: Mask, held_out: Mask) -> BuiltSegment:
+    def _write_files(
+        self, spool: Spool, training: Mask, private_spool: Spool, held_out: Mask
+    ) -> BuiltSegment:
+        """Write the documents `training` of `spool`, and `held_out` of `private_spool`."""
         plan, length = self._plan, spool.sequence_length
         blob, directory = (
             self._write_training_file(spool, training),
             self._pool_path / HELD_OUT_DIRECTORY,
         )
-        row_count = spool.count_rows(held_out)
+        row_count = private_spool.count_rows(held_out)
         seed = derive_seed(self._secret, "held-out-shuffle", len(self._records))
         order = compute_shuffle(seed, row_count)[
             : row_count - row_count % plan.batch_sequence_count
@@ -229,7 +255,7 @@ class SegmentBuilder:
             tempfile.TemporaryFile(dir=self._pool_path) as file,
             create_temporary_file(directory) as path,
         ):
-            spool.write_rows(held_out, file)
+            private_spool.write_rows(held_out, file)
             batches = (read_rows(file, 0, length, rows) for rows in batch_rows)
             evaluation_batches = list(itertools.islice(batches, plan.evaluation_batch_count))
             root = write_held_out_file(path, batches)
@@ -240,7 +266,12 @@ class SegmentBuilder:
         )
         self._report.record_change(
             "Tokens left out because they fill no whole sequence",
-            count=spool.count_leftover_tokens(training) + spool.count_leftover_tokens(held_out),
+            count=spool.count_leftover_tokens(training)
+            + private_spool.count_leftover_tokens(held_out),
+        )
+        self._report.record_change(
+            "Tokens left out of held-out documents because the pool has published them",
+            count=spool.count_tokens(held_out) - private_spool.count_tokens(held_out),
         )
         batch_count = len(batch_rows) - len(evaluation_batches)
         segment = DataSegment(blob, spool.count_rows(training), digest, root, batch_count)

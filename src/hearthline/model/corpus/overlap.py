@@ -8,6 +8,7 @@ import itertools
 import math
 from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import IO, TypeVar
 
 import numpy as np
@@ -78,6 +79,7 @@ class OverlapFinder:
 
     def __init__(self, spool: Spool, tokenizer: CorpusTokenizer) -> None:
         self._spool, self._end_token = spool, tokenizer.end_token
+        self._prefix_length = len(tokenizer.prefix)
         has_characters = tokenizer.embedding_count <= _MAX_CHARACTER_VOCABULARY_SIZE
         self._ngram_length = _CHARACTER_NGRAM_LENGTH if has_characters else _NGRAM_LENGTH
 
@@ -160,6 +162,38 @@ class OverlapFinder:
             return shares
 
         return compute_shares(is_distinctive), compute_shares(np.ones_like(is_public))
+
+    def remove_public_passages(
+        self, mask: Mask, public: Iterator[Block], file: IO[bytes]
+    ) -> Iterator[Block]:
+        """Yield all documents, those in `mask` without the passages that `public` has.
+
+        A passage has at least the length of two n-grams. `file` is an empty temporary file.
+        """
+        self._write_candidates(partial(self._spool.read_blocks, mask), public, file)
+        blocks = self._spool.read_blocks(np.ones_like(mask))
+        while part := list(itertools.islice(blocks, 1 + _MAX_INDEX_SIZE // BLOCK_TOKEN_COUNT)):
+            hashes = np.sort(np.concatenate([self._hash_ngrams(block) for block in part]))
+            index = _Index(hashes[_mark_first(hashes)])
+            index = _Index(index.hashes[_count_found(index, _read_hashes(file), np.asarray) > 0])
+            for block in part:
+                yield self._remove_passages(block, index, mask[block.indexes])
+
+    def _remove_passages(self, block: Block, index: _Index, mask: Mask) -> Block:
+        """Remove runs of n-grams of `index` from the documents `mask` of `block`."""
+        is_found = np.zeros(len(block.tokens), np.bool_)
+        is_found[index.find_hashes(self._hash_ngrams(block))[0]] = True
+        runs = np.flatnonzero(np.diff(is_found, prepend=False, append=False)).reshape(-1, 2)
+        is_removed = np.zeros_like(is_found)
+        for start, end in runs[runs[:, 1] - runs[:, 0] > self._ngram_length]:
+            is_removed[start : end + self._ngram_length - 1] = True
+        owners = np.arange(len(mask)).repeat(block.lengths)
+        offsets = np.arange(len(owners)) - (block.lengths.cumsum() - block.lengths)[owners]
+        # Begin and end tokens still separate the documents.
+        is_removed &= mask[owners] & (offsets >= self._prefix_length)
+        is_removed &= (block.tokens & ~UNSCORED_FLAG) != self._end_token
+        lengths = np.bincount(owners[~is_removed], minlength=len(mask)).astype(np.int32)
+        return Block(block.tokens[~is_removed], lengths, block.indexes)
 
     def find_public_answers(self, mask: Mask, public: Iterator[Block], max_count: int) -> Mask:
         """Return which conversations in `mask` have an answer of `public` that is no class label.

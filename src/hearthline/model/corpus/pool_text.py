@@ -7,7 +7,7 @@ from collections.abc import Iterator, Sequence
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, NamedTuple
 
 import numpy as np
 
@@ -27,6 +27,7 @@ from hearthline.protocol.tokens import Tokens
 # Limits on the share of a document's distinctive n-grams that training text has too.
 _NEW_SHARE = 0.2
 _PUBLIC_SHARE = 0.75
+_REPETITIVE_SHARE = 0.5  # of all n-grams, including boilerplate
 
 
 class Comparison(NamedTuple):
@@ -35,6 +36,7 @@ class Comparison(NamedTuple):
     is_exposing: Mask  # it would publish held-out text
     is_public: Mask
     is_clearly_new: Mask
+    is_repetitive: Mask  # plain text of which much is a public page or template
 
 
 def _compute_copy_limit(mask: Mask) -> int:
@@ -84,7 +86,7 @@ class PoolText:
                 is_lost = not has_segment_files(self._pool_path, record.segment)
                 is_public |= is_repeated & (np.isnan(shares) | is_lost)
         is_clearly_new = (shares < _NEW_SHARE) & (total_shares < _PUBLIC_SHARE)
-        return Comparison(is_exposing, is_public, is_clearly_new)
+        return Comparison(is_exposing, is_public, is_clearly_new, total_shares >= _REPETITIVE_SHARE)
 
     def select_private_documents(self, spool: Spool, kept: Mask, is_public: Mask) -> Mask:
         """Return the documents in `kept` without public text, public answers or disclosed text."""
@@ -97,6 +99,16 @@ class PoolText:
             if record.segment.is_withdrawn:
                 is_private &= ~self._find_disclosed_documents(spool, finder, is_private, record)
         return is_private
+
+    def remove_public_passages(self, spool: Spool, mask: Mask, file: IO[bytes]) -> Spool:
+        """Return a copy of `spool` in `file`, whose documents in `mask` have no public passage.
+
+        Counts cannot tell a page with many variants from a template, and neither may be held out.
+        """
+        finder = OverlapFinder(spool, self._tokenizer)
+        with tempfile.TemporaryFile(dir=self._pool_path) as hash_file:
+            blocks = finder.remove_public_passages(mask, self._read_public(), hash_file)
+            return spool.replace_tokens(file, blocks)
 
     def _find_repeating_documents(
         self, finder: OverlapFinder, mask: Mask, read_batches: BlockReader

@@ -50,12 +50,12 @@ def fit_batch_size(plan: SegmentPlan, row_count: int, percent: int | None) -> Se
 
 
 def _select_lowest(
-    spool: Spool, mask: Mask, keys: NDArray[np.uint64 | np.float32], token_count: int
+    sizes: NDArray[np.int32], mask: Mask, keys: NDArray[np.uint64 | np.float32], token_count: int
 ) -> Mask:
     """Select the documents in `mask` with the lowest `keys` up to `token_count` tokens."""
     order = np.flatnonzero(mask)[keys[mask].argsort(kind="stable")]
     selected = np.zeros_like(mask)
-    selected[order[: np.searchsorted(spool.sizes[order].cumsum(), token_count) + 1]] = True
+    selected[order[: np.searchsorted(sizes[order].cumsum(), token_count) + 1]] = True
     return selected
 
 
@@ -81,14 +81,20 @@ class Splitter:
         self._keys[mask] |= np.uint64(_KEY_LIMIT)
 
     def choose_held_out(
-        self, kept: Mask, eligible: Mask, percent: int | None, pool_share: float | None
+        self,
+        kept: Mask,
+        eligible: Mask,
+        sizes: NDArray[np.int32],
+        percent: int | None,
+        pool_share: float | None,
     ) -> tuple[Mask, float]:
         """Return the held-out documents among `eligible`, and their intended share of `kept`.
 
+        `sizes` has the number of tokens that each document would give the held-out data.
         `percent` overrides `pool_share`, which is None before the first segment has fixed it.
         """
         spool, plan = self._spool, self._plan
-        total_size = int(spool.sizes[kept].sum())
+        total_size = int(sizes[kept].sum())
         batch_size = plan.batch_sequence_count * spool.sequence_length
         min_size = (plan.evaluation_batch_count + MIN_BATCH_COUNT) * batch_size
         if pool_share is None:
@@ -98,23 +104,25 @@ class Splitter:
             share = size / max(1, total_size)
         else:
             share = percent / 100 if percent else pool_share
-            size = int(spool.sizes[eligible & (self._keys < int(share * _KEY_LIMIT))].sum())
+            size = int(sizes[eligible & (self._keys < int(share * _KEY_LIMIT))].sum())
             if 2 * size < share * total_size:  # there are few documents, or most are public
                 size = int(share * total_size)
         size = max(size, min_size)
-        held_out = _select_lowest(spool, eligible, self._keys, size)
-        held_out = self._release_near_duplicates(kept, held_out, max(min_size, size // 2))
-        held_out_size = int(spool.sizes[held_out].sum())
+        held_out = _select_lowest(sizes, eligible, self._keys, size)
+        held_out = self._release_near_duplicates(kept, held_out, sizes, max(min_size, size // 2))
+        held_out_size = int(sizes[held_out].sum())
         if held_out_size < min_size or total_size - held_out_size < batch_size:
             raise HearthlineError(
                 f"too little data: {eligible.sum():,} distinct new documents with "
-                f"{spool.sizes[eligible].sum():,} tokens cannot be split into {size:,} held-out "
+                f"{sizes[eligible].sum():,} tokens cannot be split into {size:,} held-out "
                 f"tokens and {batch_size:,} training tokens; add more documents that were never "
                 "public"
             )
         return held_out, share
 
-    def _release_near_duplicates(self, kept: Mask, held_out: Mask, min_size: int) -> Mask:
+    def _release_near_duplicates(
+        self, kept: Mask, held_out: Mask, sizes: NDArray[np.int32], min_size: int
+    ) -> Mask:
         """Remove from `held_out` what the training text repeats, down to `min_size` tokens."""
         # More frequent n-grams are boilerplate. A text can have many revisions, whereas
         # conversations share templates, system prompts and class labels.
@@ -129,8 +137,8 @@ class Splitter:
             finder.find_public_answers(kept & ~spool.is_text, read_training(), MAX_COPY_COUNT)
         ] = 1
         is_repeated = shares >= _NEAR_DUPLICATE_SHARE
-        size = max(min_size, int(spool.sizes[held_out & ~is_repeated].sum()))
-        selected = _select_lowest(spool, held_out, shares, size)
+        size = max(min_size, int(sizes[held_out & ~is_repeated].sum()))
+        selected = _select_lowest(sizes, held_out, shares, size)
         if count := (selected & is_repeated).sum():
             self._report.notes.append(
                 f"The data is repetitive: {count:,} of {selected.sum():,} held-out documents "

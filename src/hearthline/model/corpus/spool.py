@@ -1,10 +1,10 @@
 """Keeps tokenized documents on disk, so that memory grows with their number and not their size."""
 
+import copy
 import itertools
 from array import array
 from collections.abc import Iterable, Iterator
 from concurrent.futures import Future, ThreadPoolExecutor
-from functools import cached_property
 from typing import IO, NamedTuple
 
 import numpy as np
@@ -63,7 +63,7 @@ class Spool:
         self.is_text: Mask = self.kinds == DocumentKind.TEXT
         self.sequence_length = 0  # the caller sets it from `lengths`
 
-    @cached_property
+    @property
     def sizes(self) -> NDArray[np.int32]:
         """The number of tokens that each document occupies in sequences, with padding."""
         return np.where(self.is_text, self.lengths, self.sequence_length)
@@ -92,6 +92,15 @@ class Spool:
         results = self._tokenizer.inspector.inspect_documents(documents, token_ids, lengths)
         for column, values in zip(self._columns[3:], results, strict=True):
             column.frombytes(values.tobytes())
+
+    def replace_tokens(self, file: IO[bytes], blocks: Iterable[Block]) -> "Spool":
+        """Return a spool in the empty `file` whose documents have the tokens of `blocks`."""
+        spool = copy.copy(self)
+        spool._file, spool.lengths = file, np.zeros_like(self.lengths)
+        for block in blocks:
+            file.write(block.tokens.data)
+            spool.lengths[block.indexes] = block.lengths
+        return spool
 
     def count_tokens(self, mask: Mask) -> int:
         """Return the number of tokens in the documents that `mask` selects."""
