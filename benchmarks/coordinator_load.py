@@ -24,6 +24,7 @@ from hearthline.client.sessions import create_session
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.local.processes import ProcessGroup
 from hearthline.pool.config import write_config
+from hearthline.pool.log_archive import LOG_ARCHIVE_DIRECTORY, STATE_SLOT
 from hearthline.protocol import entries
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
@@ -55,8 +56,8 @@ def create_pool(directory, options):
         plateau_rounds=0,
     )
     pool = synthetic.create_synthetic_pool(directory / "pool", parameters=parameters)
-    # The scripted storage nodes have no log archive.
-    write_config(pool.config_path, replace(config, parameters=parameters, disable_log_archive=True))
+    config = replace(config, parameters=parameters, disable_log_archive=not options.log_archive)
+    write_config(pool.config_path, config)
     return pool
 
 
@@ -177,7 +178,13 @@ class Machine:
                 sampler.cancel()
         await client.close()
         workers = [row for path in paths for row in json.loads(path.read_text())]
-        return {"rounds": rounds, "samples": self.samples, "workers": workers}
+        report = {"rounds": rounds, "samples": self.samples, "workers": workers}
+        return report | {"archive_sizes": self.read_archive_sizes()}
+
+    def read_archive_sizes(self):
+        """Return the bytes of each slot of the log archive on this machine's storage nodes."""
+        paths = sorted(self.pool.path.glob(f"nodes/*/{LOG_ARCHIVE_DIRECTORY}/[!.]*"))
+        return {path.stem: path.stat().st_size for path in paths}
 
 
 async def run_machine(options, directory):
@@ -222,8 +229,12 @@ def summarize_round(summary, workers, samples):
 def print_summary(reports):
     workers = [row for report in reports for row in report["workers"]]
     samples = {name: rows for report in reports for name, rows in report["samples"].items()}
+    sizes = dict(item for report in reports for item in report["archive_sizes"].items())
     for summary in reports[0]["rounds"]:
-        print(json.dumps(summarize_round(summary, workers, samples)), flush=True)
+        prefixes = (f"round-{summary['header']['round_number']}-", STATE_SLOT)
+        archive_sizes = {slot: size for slot, size in sizes.items() if slot.startswith(prefixes)}
+        result = summarize_round(summary, workers, samples) | {"archive_sizes": archive_sizes}
+        print(json.dumps(result), flush=True)
 
 
 def parse_options():
@@ -234,6 +245,7 @@ def parse_options():
     run.add_argument("--output", type=Path, required=True, help="the logs are written beside it")
     run.add_argument("--hosts", type=lambda text: text.split(","), default=["127.0.0.1"])
     run.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True)
+    run.add_argument("--log-archive", action=argparse.BooleanOptionalAction, default=True)
     for name, default, description in (
         ("machine-index", 0, "of this machine in --hosts"),
         ("base-port", 7400, "with several hosts, the first of consecutive ports"),

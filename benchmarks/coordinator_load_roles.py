@@ -1,7 +1,7 @@
 """The storage nodes, validators and workers of `coordinator_load`.
 
 Each has its own real client and connections. Storage nodes run their real status follower,
-heartbeats and home service. Nothing runs a model or moves an update's bytes.
+heartbeats, home service and log archive. Nothing runs a model or moves an update's bytes.
 """
 
 import asyncio
@@ -33,6 +33,8 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.home import HomeService
 from hearthline.storage.ingress import Ingress
+from hearthline.storage.log_archive import LogArchiveService
+from hearthline.storage.round_file import RoundFile
 from hearthline.storage.store import BlobStore
 from tests.support import synthetic_pool as synthetic
 
@@ -83,6 +85,7 @@ async def run_storage(pool, context):
     application.router.add_post("/reveals", log_reveal)
     replicator, ingress = SimpleNamespace(store_copies=store_copies), Ingress(context, heartbeats)
     HomeService(context, replicator, heartbeats, ingress).add_routes(application)
+    LogArchiveService(context, None, RoundFile(context)).add_routes(application)
     listen = pool.config.get_storage_config(context.name).listen
     async with (
         service.serve_application(application, listen, pool.config.tls),
