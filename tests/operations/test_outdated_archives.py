@@ -172,7 +172,7 @@ async def test_new_disk_and_outdated_node_do_not_vouch_for_a_stopped_one(tmp_pat
     async with run_cluster(tmp_path / "pool", value_count=1000) as cluster:
         await run_paid_round(cluster)
         await set_address(cluster, "compromised", 1)
-        await wait_until(lambda: "addresses" in list_versions(cluster, "storage-0"))
+        await wait_until(lambda: STATE_SLOT in list_versions(cluster, "storage-0"))
         kill_nodes(cluster, "storage-0")
         await set_address(cluster, "replacement", 2)
         kill_nodes(cluster, "coordinator-0", "storage-1", "storage-2")
@@ -209,7 +209,9 @@ async def test_running_nodes_without_a_copy_vouch_beside_a_stopped_holder(tmp_pa
         for _ in range(2):
             await run_paid_round(cluster)
         await set_address(cluster, "address", 1)
-        holder = next(name for name in cluster.names if "addresses" in list_versions(cluster, name))
+        holder = max(
+            cluster.names, key=lambda name: list_versions(cluster, name).get(STATE_SLOT, "")
+        )
         kill_nodes(cluster, "coordinator-0", holder)
         urls = tuple(cluster.client.urls.values())
         assert (await restore_copy(cluster, tmp_path / "new", storage_urls=urls)).is_complete
