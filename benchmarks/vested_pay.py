@@ -32,7 +32,7 @@ NEWCOMER_COUNT = 16
 NEWCOMER_INTERVAL_ROUNDS = 4
 
 
-def draw_workers(arguments, round_number, vested_keys, rng):
+def draw_workers(arguments, round_number, vested_keys, rng, replacements):
     """Yield the key, the strategy and the update's content of each worker of a round."""
     newcomer_count = (round_number - arguments.newcomer_round) // NEWCOMER_INTERVAL_ROUNDS + 1
     for key in world.build_keys("newcomer", min(NEWCOMER_COUNT, max(0, newcomer_count))):
@@ -44,6 +44,8 @@ def draw_workers(arguments, round_number, vested_keys, rng):
         share = arguments.honest if name == "honest" else scale * default_share
         role = f"{name}-{round_number}" if name.endswith("new-keys") else name
         for key in world.build_keys(role, round(share * arguments.workers)):
+            while key in replacements:
+                key = replacements[key]
             cheats = rng.random() < probability
             cheats |= name == "cheats-after-vesting" and key in vested_keys
             content = "false-row" if name == "false-rows" else "copy"
@@ -52,16 +54,19 @@ def draw_workers(arguments, round_number, vested_keys, rng):
 
 def print_totals(totals, strategies, waits, intervals):
     honest = totals["honest"]
-    print("strategy, keys, keys with vested pay, awarded, vested, forfeited, per trained update")
+    print("strategy, keys, keys with vested pay, awarded, vested, forfeited, per trained update,")
+    print("share of the updates with pending pay")
     for name, total in totals.items():
         keys = [key for key, strategy in strategies.items() if strategy == name]
         ratio = total["vested"] / max(1, total["trained"])
         ratio /= max(1, honest["vested"]) / honest["trained"]
         amounts = [total[field] for field in ("awarded", "vested", "forfeited")]
-        print(name, len(keys), sum(key in waits for key in keys), *amounts, f"{ratio:.3f}")
+        print(name, len(keys), sum(key in waits for key in keys), *amounts, f"{ratio:.3f}", end=" ")
+        print(f"{total['pending'] / total['updates']:.4f}")
     for name in ("honest", "honest-newcomers", "honest-new-keys"):
         if rounds := [wait for key, wait in waits.items() if strategies[key] == name]:
-            print(f"{name}: rounds to first vesting: median {np.median(rounds)}, max {max(rounds)}")
+            statistics = f"median {np.median(rounds)}, mean {np.mean(rounds):.1f}"
+            print(f"{name}: rounds to first vesting: {statistics}, max {max(rounds)}")
     if intervals:
         rounds = list(intervals.values())
         print(f"rounds between the last two vestings: median {np.median(rounds)}")
@@ -78,6 +83,7 @@ def main():
     parser.add_argument("--replays", type=int, default=8, help="default shards allow 2")
     parser.add_argument("--newcomer-round", type=int, default=10**6, help="from which keys join")
     parser.add_argument("--noise", type=int, default=0, help="new keys per round that fail a test")
+    parser.add_argument("--replace-keys", action="store_true", help="after each failed audit")
     parser.add_argument("--seed", type=int, default=0)
     arguments = parser.parse_args()
     parameters = Parameters(
@@ -91,12 +97,12 @@ def main():
     pool = SimulatedPool(arguments.validators, parameters, arguments.seed)
     rng = random.Random(arguments.seed)
     totals, strategies, first_rounds, waits = defaultdict(Counter), {}, {}, {}
-    vesting_rounds, intervals = {}, {}
+    vesting_rounds, intervals, replacements = {}, {}, {}
     number, ejected_count, colluders = 0, 0, frozenset()
     while (number := number + 1) <= arguments.rounds or pool.machine.pool.vesting.needs_audits:
-        workers = (
-            list(draw_workers(arguments, number, waits, rng)) if number <= arguments.rounds else []
-        )
+        workers = []
+        if number <= arguments.rounds:
+            workers += draw_workers(arguments, number, waits, rng, replacements)
         strategies |= {key: name for key, name, _ in workers}
         contents = {key: content for key, _, content in workers}
         active = pool.machine.pool.get_active_validators()
@@ -119,6 +125,8 @@ def main():
             total = totals[strategies[update.commit.key]]
             total.update(
                 awarded=update.reward + update.deferred_reward,
+                updates=1,
+                pending=update.reward > 0,
                 trained=contents[update.commit.key] == "update",
             )
             first_rounds.setdefault(update.commit.key, number)
@@ -126,6 +134,8 @@ def main():
             totals[strategies[transfer.key]].update(
                 vested=transfer.vested, forfeited=transfer.forfeited
             )
+            if arguments.replace_keys and transfer.reason == "audit_failed":
+                (replacements[transfer.key],) = world.build_keys(f"after-{transfer.key}", 1)
             if transfer.vested:
                 waits.setdefault(transfer.key, number - first_rounds[transfer.key])
                 if transfer.key in vesting_rounds and number <= arguments.rounds:

@@ -7,10 +7,10 @@ A tester who had written none of certification read its rules, and tried to get 
 | [Three channels showed the sample before the reveals](bugs/sample-leaks-before-reveal.md), and long commit windows let a partial shard outlast it | Fixed |
 | [Honest claims were cut off by `total_budget`, or evicted by a flood](bugs/claims-lose-room.md) | Fixed |
 | [A new key that fails a test on purpose avoids dilution](bugs/failed-test-avoids-dilution.md) | Fixed |
-| [A last round with more work than reward can still cut off its own claims](bugs/claims-lose-room.md) | Open |
+| [A last round with more work than reward can still cut off its own claims](bugs/claims-lose-room.md) | Fixed |
 | [Commitments to short shards ended the wait for honest replays](bugs/short-shards-end-the-wait.md), in a second check of the last rule changes | Fixed |
 | [A pool that merged nothing trained for a fraction of its reward](bugs/unmerged-rounds-drain-budget.md), likewise | Fixed |
-| [Untested copies dilute honest claims](bugs/untested-copies-dilute-claims.md), likewise | Fixed for vetted keys, open for others |
+| [Untested copies dilute honest claims](bugs/untested-copies-dilute-claims.md), likewise | Fixed |
 
 All came from reading, and were then shown on the real state machine. The escape by a long commit window is a calculation, with a test of the parts' size.
 No find was a wrong rule about weight. The bound rests on a secret, and the leaks were in older code that had never needed to keep it: task IDs, token counts and error codes.

@@ -22,6 +22,27 @@ releases them. So the limits can be strict again, and there is one set of them.
 A claim has the rate that its round would have had with the plausible claims: those of vetted keys, and those that failed no test. We first gave
 the other claims that rate too, which [paid a newcomer for failing a test](bugs/failed-test-avoids-dilution.md). Now they also dilute each other.
 
+## Refunds for claims
+
+False updates [diluted honest claims for good](bugs/untested-copies-dilute-claims.md): 60 copies cut the claims of 30 newcomers to a third. Only the last option was built; the others' faults are calculated.
+
+| Option | Problem |
+|---|---|
+| Undiluted claims, released until the round's budget is gone | At a launch, every claim is untested, and the first keys audited would take everything. |
+| Divide failed claims like [forfeits](refunds.md) | A claim's amount is not money. Beside pending work P, honest claims H and false ones F, H would get (H + F) / (P + H + F) of the budget instead of H / (P + H). A key could raise its rate with its own flood. |
+| Refund as a further claim | Its sample can equal that of the key's pending half, and an audit result names only the update. |
+| Raise each claim to the final rate | The sample is drawn before that rate is known. A key that trains in a quiet round and cheats in a flooded one would expect a gain. |
+| **Price the period's totals again, and divide the difference by shortfall** | Chosen. It uses the periods, the samples, the pending refund and the restore rules of forfeits. |
+
+A period keeps each key's undiluted amount by tier. A failure or an expiry removes the key's shares, except the part that has vested. Otherwise 1,000 trained keys
+could take their pay, let half of them fail on purpose, double the others' rate, and repeat that. Pay that vests by an audit of an earlier round does not count, since a Sybil
+would then buy a lasting share with one old shard. So a key whose one sample happens to precede the period frees shares for which it was half paid. It forfeits the other half and its standing.
+
+A period waits for all of its claims, not for 98% as with forfeits: a refund is pending pay, which a waiver would vest without any replay.
+
+`verify` could not have followed this, since the records omitted when a claim expired. They now name those keys. `verify` repeats the arithmetic to the unit, checks that each
+expiry was allowed, and no longer assumes that any claim of an unproven key may be gone.
+
 ## Where the audits come from
 
 A fixed share for claims lets free noise take that share, at nine replays per failure: an eighth would lengthen a newcomer's wait by 14% or more.

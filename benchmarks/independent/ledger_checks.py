@@ -51,6 +51,7 @@ def replay_ledger(history):
         body = record["body"]
         accounts = totals[number] = copy.deepcopy(totals[number - 1])
         payout = sum(item["reward"] for item in body["updates"] + body["validators"])
+        refundable_amount += body["refund_inputs"]["claim_amount"]
         check(
             "vesting", payout <= body["opening"]["reward_budget"], "rewards fit the budget", number
         )
@@ -66,7 +67,7 @@ def replay_ledger(history):
             accounts[key].update(pending=-vested - forfeited, vested=vested, forfeited=forfeited)
             accounts[key]["pending"] += transfer["refunded"] + transfer["released"]
             refundable_amount += forfeited - transfer.get("refunded", 0)
-            check("vesting", refundable_amount >= 0, "only forfeits are refunded", number, transfer)
+            check("vesting", refundable_amount >= 0, "only losses are refunded", number, transfer)
             if transfer.get("refunded"):
                 has_award = sum(accounts[key].values()) > transfer["refunded"]
                 check("vesting", has_award, "only a rewarded key gets a refund", number, transfer)
@@ -125,7 +126,8 @@ def check_claims(history):
         )
         check("vesting", is_summed, "the header sums claims and releases", header)
         payout = sum(item["reward"] for item in body["updates"] + body["validators"])
-        unspent_amount += round_reward - payout - released_total
+        payout += released_total + body["refund_inputs"]["claim_amount"]
+        unspent_amount += round_reward - payout
         totals[number] = sum(i["deferred_reward"] for c in claims.values() for i in c.values())
     for status in history.list_responses("/v1/status"):
         number = status["round_number"] - (status["phase"] != "final")

@@ -215,8 +215,8 @@ class StudyRound:
             PayInput(item.credit, item.sequence_count, item.standing, item.deferral_reason)
             for item in outcomes
         ]
-        pending, _, deferred = compute_worker_rewards(self.opening, self.rules, inputs)
-        for item, amounts in zip(outcomes, zip(pending, deferred, strict=True), strict=True):
+        rewards = compute_worker_rewards(self.opening, self.rules, inputs)
+        for item, *amounts in zip(outcomes, rewards.pending, rewards.deferred, strict=True):
             item.reward, item.deferred_reward = amounts
 
     def _advance_model(self, accepted: AcceptedUpdates) -> tuple[StudyState, dict[int, int]]:

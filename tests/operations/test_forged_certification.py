@@ -222,6 +222,7 @@ def test_answer_to_a_sample_justifies_no_penalty(history):
 def test_update_that_is_not_screened_has_no_false_row(history):
     path = find_update(history, FIRST, lambda update: not update.is_screened)
     assert "has_false_row of" in forge_record(history, FIRST, (f"{path}.has_false_row", True))
+    assert "has_accused_row of" in forge_record(history, FIRST, (f"{path}.has_accused_row", True))
 
 
 def test_vote_needs_its_audit(history):

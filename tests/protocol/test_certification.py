@@ -259,6 +259,19 @@ def test_disputed_false_update_starts_the_fallback_once_its_audit_fails():
     assert pool.machine.pool.fallback.excluded_auditors == []
 
 
+def test_sample_that_is_disputed_in_a_lasting_fallback_gets_no_spare_auditors():
+    pool, draw_counts = CertifyingPool(jury_size=5, first_audit_size=3), []
+    for _ in range(2):
+        key = pool.reserve_and_split()[0][0]
+        pool.submit_updates(WORKERS, {key: "poison"})
+        pool.finish_round()
+        pool.start_round([])
+        events = list_events(pool, tasks.AuditTask)
+        draw_counts.append(sum(event.shard.worker == key for _, event in events))
+        assert not all(audit.is_passed for audit in pool.finish_round().body.audits)
+    assert draw_counts[0] == 12 > draw_counts[1]
+
+
 @pytest.mark.parametrize("accuser_count", [1, 2])
 def test_false_accusers_are_excluded_and_cost_the_worker_no_pay(accuser_count):
     pool = CertifyingPool()

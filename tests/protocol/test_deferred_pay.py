@@ -199,6 +199,16 @@ def test_total_budget_keeps_room_for_honest_claims():
     check_money(study)
 
 
+def test_total_budget_keeps_room_for_the_failed_test_of_a_newcomer_with_pending_pay():
+    options = {"round_reward": 10**6, "total_budget": 32 * 10**5, "full_reward_worker_count": 30}
+    study = run_rounds([HONEST_WORK, DIVERGED_WORK], **options)
+    while not study.pool.machine.pool.get_stop_reason():
+        study.run_round(dict.fromkeys(KEYS, HONEST_WORK))
+    study.run_remaining_audits()
+    assert study.vested_amounts == sum_earned(study.records)
+    check_money(study)
+
+
 def test_claims_of_sybils_take_none_of_the_total_budget():
     options = {"round_reward": 10**6, "total_budget": 30 * 10**5}
     study = run_beside_sybils(60, 2, **options)

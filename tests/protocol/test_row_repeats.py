@@ -3,6 +3,7 @@
 import pytest
 
 from devtools.simulation import world
+from devtools.simulation.histories import list_problems
 from hearthline.protocol.committees.attempt import REPEAT_WAIT_MS
 from hearthline.protocol.committees.row_repeats import RowRepeat
 from hearthline.protocol.scoring.decisions import DeferralReason
@@ -19,11 +20,14 @@ from tests.support.committees import (
 from tests.support.simulation import create_pool
 
 WORKERS = world.build_keys("worker", 30)
+LONG_TRAINING = TrainingConfig(shard_sequence_count=8192)  # so that no replay overrides a test
 
 
-def run_checked_round(monkeypatch, failure_count, *, are_repeats_lost=False, **overrides):
+def run_checked_round(
+    monkeypatch, failure_count, *, are_repeats_lost=False, reference_workers=WORKERS, **overrides
+):
     """Return the record of a round in which update 0 fails the checks of `failure_count` seeds."""
-    pool = create_pool(7, reference_workers=tuple(WORKERS), **overrides)
+    pool = create_pool(7, reference_workers=tuple(reference_workers), **overrides)
     draws, compute_check = predict_draws(pool, len(WORKERS)), world.compute_true_row_check
     seeds = sorted({draws.derive_check_seed(0, validator) for validator in range(7)})
     counts = {seed: sum(draws.derive_check_seed(0, i) == seed for i in range(7)) for seed in seeds}
@@ -39,6 +43,7 @@ def run_checked_round(monkeypatch, failure_count, *, are_repeats_lost=False, **o
     pool.start_round(WORKERS, {WORKERS[0]: "false-row"})
     record = finish_round(pool)
     monkeypatch.undo()
+    assert list_problems(pool.genesis_json, [record]) == []
     assert not any(item.suspension_reason for item in record.body.validators)
     return record
 
@@ -64,6 +69,25 @@ def test_without_its_repetition_a_false_row_needs_two_accusers(
     assert record.body.updates[0].has_false_row == is_false
     control_ms = get_finality_ms(run_checked_round(monkeypatch, 0))
     assert get_finality_ms(record) <= control_ms + REPEAT_WAIT_MS
+
+
+@pytest.mark.parametrize(
+    ("is_vetted", "are_repeats_lost", "expected"),
+    [
+        (False, True, DeferralReason.ACCUSED_ROW),
+        (False, False, DeferralReason.FALSE_ROW),
+        (True, True, None),
+    ],
+)
+def test_lone_accusation_defers_the_pay_of_a_newcomer(
+    monkeypatch, is_vetted, are_repeats_lost, expected
+):
+    options = {"are_repeats_lost": are_repeats_lost, "reference_workers": WORKERS[not is_vetted :]}
+    record = run_checked_round(monkeypatch, 1, training=LONG_TRAINING, **options)
+    update, *others = record.body.updates
+    assert (update.deferral_reason, update.has_accused_row) == (expected, are_repeats_lost)
+    assert update.reward + update.deferred_reward > 0
+    assert not any(item.has_accused_row for item in others)
 
 
 def test_false_row_takes_the_weight_only_under_open_training(monkeypatch):

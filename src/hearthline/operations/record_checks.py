@@ -24,6 +24,7 @@ from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.committees.penalties import check_penalties
 from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
 from hearthline.protocol.genesis import Genesis, Job, ModelSpec, compute_pool_id, decode_genesis
+from hearthline.protocol.ledger.refunds import RefundInputs
 from hearthline.protocol.messages import HeaderStatement, compute_commitment
 from hearthline.protocol.records import (
     ExtensionCause,
@@ -326,6 +327,7 @@ def _check_credit(record: RoundRecord, update: UpdateResult) -> Iterator[str]:
             update.measurement,
             update.commit.body.sequence_count,
             has_false_row=update.has_false_row,
+            has_accused_row=update.has_accused_row,
             standing=update.standing,
             verdict=update.replay,
             is_certified=record.header.fallback_reason is None,
@@ -341,6 +343,7 @@ def _check_rewards(record: RoundRecord) -> Iterator[str]:
     if record.header.abandon_reason is not None and (
         body.audits
         or body.transfers
+        or body.refund_inputs != RefundInputs()
         or record.header.refunded_amount
         or any(result.reward or result.slashed for result in body.validators)
     ):

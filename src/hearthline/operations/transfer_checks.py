@@ -11,18 +11,18 @@ from hearthline.compat.v4 import transfer_checks as frozen_checks
 from hearthline.compat.v4.transfer_checks import compare_values
 from hearthline.operations.claim_checks import ClaimHistory, is_release
 from hearthline.operations.fallback_checks import FallbackHistory, UpdateId
+from hearthline.operations.refund_checks import RefundHistory
 from hearthline.operations.standing_checks import check_standings
 from hearthline.operations.tranche_checks import RecordedAward, TrancheBounds
 from hearthline.protocol.committees.audit_checks import ReplayCounter
-from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.ledger.backlog import select_separate_keys
-from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
+from hearthline.protocol.ledger.refunds import RefundLedger
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.records import RoundBody, RoundOpening, RoundRecord
 from hearthline.protocol.rounds.established import EstablishedWorkers
 from hearthline.protocol.scoring.rewards import PayInput, WorkerRewards, compute_worker_rewards
-from hearthline.protocol.shards import Shard, derive_shard_seed
+from hearthline.protocol.shards import derive_shard_seed
 from hearthline.protocol.training.stopping import TrainingProgress
 
 
@@ -88,9 +88,7 @@ class PendingAmounts:
         self.amounts: Counter[PublicKey] = Counter()
         self._rounds: dict[int, tuple[Seed, tuple[PublicKey, ...]]] = {}  # seed and validators
         self._tolerances: dict[int, float] = {}  # of the rounds whose audits must use their own
-        self._shortfalls: Counter[PublicKey] = Counter()  # that no refund has covered
-        self._refundable_amount = 0
-        self._refunds: RefundLedger | None = RefundLedger()  # None while its periods are unknown
+        self._refunds = RefundHistory()
         self._established = EstablishedWorkers()
         self._claims = ClaimHistory()
         self._fallback = FallbackHistory()
@@ -106,7 +104,8 @@ class PendingAmounts:
         pending, state = cls(), vars(frozen)
         # Attributes without structs keep their values.
         vars(pending).update({name: state[name] for name in vars(pending).keys() & state.keys()})
-        pending._refunds = convert_value(frozen._refunds, RefundLedger)
+        ledger = convert_value(frozen._refunds, RefundLedger)
+        pending._refunds = RefundHistory(ledger, frozen._shortfalls, frozen._refundable_amount)
         pending._established = convert_value(frozen._established, EstablishedWorkers)
         tranches = convert_value(frozen._tranches, dict[str, TrancheBounds])
         pending._tranches = defaultdict(TrancheBounds, tranches)
@@ -117,7 +116,9 @@ class PendingAmounts:
         """Return what the records so far leave unchecked."""
         checks = {
             "the budget that lost rounds have spent": self._has_lost_rounds,
-            "the exact refunds, since a round has not recorded their inputs": self._refunds is None,
+            "the exact refunds, since a round has not recorded their inputs": (
+                self._refunds.ledger is None
+            ),
             "the fallback for disputed samples that were waived, or whose accusers are excluded": (
                 self._fallback.uncertain_count > 0
             ),
@@ -129,8 +130,8 @@ class PendingAmounts:
         header, body, number = record.header, record.body, record.header.round_number
         if follows_restore := number > self._last_round + 1:
             self._has_lost_rounds = True
-            if self._refunds is not None:
-                self._refunds.add_lost_payments({})
+            if self._refunds.ledger is not None:
+                self._refunds.ledger.add_lost_payments({})
         self._last_round = number
         problems = [*self._check_budget(record), *self._check_audits(body)]
         counter = ReplayCounter(body, self._rounds)
@@ -145,13 +146,22 @@ class PendingAmounts:
         self._add_awards(body)
         apply_transfers = functools.partial(self._apply_transfers, body, counts, counter.majority)
         problems += apply_transfers([item for item in body.transfers if not item.refunded])
-        problems += self._check_refunds(body, header.abandon_reason is not None)
+        if header.abandon_reason is None:
+            problems += self._refunds.add_round(
+                body,
+                recompute_worker_rewards(body),
+                self._tranches,
+                self._claims,
+                self._progress.compute_unspent_budget(body.opening.parameters),
+                is_budget_exact=not self._has_lost_rounds,
+            )
         problems += apply_transfers([item for item in body.transfers if item.refunded])
         self.amounts = +self.amounts
-        has_prepaid = body.refund_inputs.prepaid_amounts
-        if self._refunds is None and not (self.amounts or has_prepaid or header.abandon_reason):
-            self._refunds = RefundLedger()  # no period outlasts the last pending amount
-        self._progress.reserved_amount = self._refunds.reserved_amount if self._refunds else 0
+        ledger, has_prepaid = self._refunds.ledger, body.refund_inputs.prepaid_amounts
+        is_busy = self.amounts or has_prepaid or header.abandon_reason
+        if ledger is None and not (is_busy or self._claims.sum_amounts()):
+            self._refunds.ledger = RefundLedger()  # no period outlasts the last audit
+        self._progress.reserved_amount = ledger.reserved_amount if ledger else 0
         return problems
 
     def _check_budget(self, record: RoundRecord) -> Iterator[str]:
@@ -163,16 +173,38 @@ class PendingAmounts:
             yield from compare_values("reward_budget", opening.reward_budget, max_budget)
         elif opening.reward_budget > max_budget:
             yield f"reward_budget exceeds the {max_budget} that total_budget leaves"
+        is_exact = not (self._has_lost_rounds or (budget and self._refunds.ledger is None))
+        yield from self._check_remaining_budget(opening, is_exact=is_exact)
         progress.spent_amount += header.worker_reward + header.validator_reward
-        progress.add_round(parameters, header)
+        progress.add_round(parameters, header, record.body.refund_inputs.claim_amount)
         room = max(0, budget - progress.spent_amount - progress.reserved_amount) if budget else None
-        is_exact = not (self._has_lost_rounds or (budget and self._refunds is None))
         yield from self._claims.check_releases(record.body, room, is_limit_exact=is_exact)
+
+    def _check_remaining_budget(self, opening: RoundOpening, *, is_exact: bool) -> Iterator[str]:
+        """The records bound the room that `total_budget` keeps for earlier claims."""
+        amount = opening.remaining_budget
+        max_amount = self._progress.compute_uncommitted_budget(opening.parameters)
+        if amount is None or max_amount is None:
+            yield from compare_values("remaining_budget", amount, max_amount)
+            return
+        min_amount = opening.reward_budget
+        if is_exact and (ledger := self._refunds.ledger):
+            _, refund_amount = ledger.limit_amounts(range(len(ledger.claim_periods)), None)
+            min_amount = max(min_amount, max_amount - self._claims.sum_amounts() - refund_amount)
+        if not min_amount <= amount <= max_amount:
+            yield f"remaining_budget is {amount}, expected {min_amount} to {max_amount}"
 
     def _check_keys(self, record: RoundRecord) -> Iterator[str]:
         body = record.body
+        self._claims.add_claims(body)
+        if body.refund_inputs.expired_keys:
+            kept_keys = self._established.list_proven_keys().union(
+                self.amounts,
+                (item.key for item in body.transfers if not item.refunded),
+                (item.commit.key for item in body.updates if item.reward),
+            )
+            yield from self._claims.expire_claims(body, kept_keys)
         yield from check_standings(self._established, record)
-        self._claims.add_claims(body, self._established.list_proven_keys())
         for key in sorted(self._ejected_keys.intersection(body.opening.validators)):
             yield f"validator {key} is drawn, although an earlier round ejected it"
         self._ejected_keys.update(result.key for result in body.validators if result.is_slashable)
@@ -259,68 +291,3 @@ class PendingAmounts:
             tolerance = current if audit.tolerance is None else audit.tolerance
             if tolerance != (expected := self._tolerances.get(target.round_number, tolerance)):
                 yield f"the audit of {key} has audit_tolerance {tolerance}, expected {expected}"
-
-    def _check_refunds(self, body: RoundBody, is_abandoned: bool) -> Iterator[str]:
-        rewards = recompute_worker_rewards(body).undiluted
-        awards = [
-            Award(
-                AuditTarget(0, Shard(item.commit.key, "", 0), b""),
-                item.reward,
-                max(0, reward - item.reward),
-            )
-            for item, reward in zip(body.updates, rewards, strict=True)
-            if item.reward and body.opening.procedure.mode != "open"
-        ]
-        self._shortfalls.update(
-            {item.target.shard.worker: item.shortfall for item in awards if item.shortfall}
-        )
-        if self._refunds is not None and not is_abandoned:
-            yield from self._recompute_refunds(self._refunds, body, awards)
-        for transfer in body.transfers:
-            key, shortfall = transfer.key, self._shortfalls.pop(transfer.key, 0)
-            if transfer.refunded > shortfall:
-                yield f"{key} is refunded {transfer.refunded}, but dilution cost it {shortfall}"
-            if transfer.refunded > self._refundable_amount:
-                yield f"the refund of {key} exceeds the remaining forfeits"
-            self._refundable_amount += transfer.forfeited - transfer.refunded
-            if shortfall and transfer.reason is not TransferReason.AUDIT_FAILED:
-                self._shortfalls[key] = shortfall - transfer.refunded
-
-    def _recompute_refunds(
-        self, ledger: RefundLedger, body: RoundBody, awards: list[Award]
-    ) -> Iterator[str]:
-        number = body.opening.round_number
-        ledger.add_claims(number, awards, [0] * len(awards))
-        for transfer in body.transfers:
-            if transfer.reason is TransferReason.AUDIT_FAILED:
-                ledger.forfeit_claims(transfer.key, transfer.forfeited)
-        inputs = body.refund_inputs
-        if inputs.prepaid_amounts:
-            ledger.prepaid_amounts = dict(inputs.prepaid_amounts)
-        yield from self._check_refund_inputs(ledger, body.opening, inputs)
-        differences: Counter[PublicKey] = Counter()
-        for transfer in body.transfers:
-            differences[transfer.key] += transfer.refunded
-        for refund in ledger.issue_refunds(number, inputs):
-            differences[refund.target.shard.worker] -= refund.amount
-        for key, difference in differences.items():
-            if difference:
-                yield f"the refund of {key} differs by {difference} from its share of the forfeits"
-
-    def _check_refund_inputs(
-        self, ledger: RefundLedger, opening: RoundOpening, inputs: RefundInputs
-    ) -> Iterator[str]:
-        tranches, number = self._tranches, opening.round_number
-        limit = self._progress.limit_to_budget(opening.parameters, ledger.reserved_amount)
-        if self._has_lost_rounds and opening.parameters.total_budget:
-            limit = min(limit, inputs.max_amount)
-        yield from compare_values("the refunds' max_amount", inputs.max_amount, limit)
-        due = ledger.build_inputs(
-            lambda key, last: key in tranches and tranches[key].may_await_audit(last), limit
-        )
-        allowed = ledger.build_inputs(
-            lambda key, last: key in tranches and tranches[key].must_await_audit(last, number),
-            limit,
-        )
-        if not set(due.period_indexes) <= set(inputs.period_indexes) <= set(allowed.period_indexes):
-            yield "the refunded periods are not those whose audits have ended"

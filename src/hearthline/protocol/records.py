@@ -150,6 +150,7 @@ class RoundOpening(msgspec.Struct, frozen=True, kw_only=True):
     excluded_auditors: tuple[int, ...] = ()  # indexes of the `validators` that no sample draws
     ticket_bits: int  # the least difficulty of a ticket
     reward_budget: int  # the most that the round pays
+    remaining_budget: int | None = None  # of `total_budget`, for the round's pay and its claims
     validators: tuple[PublicKey, ...]
     data: tuple[DataSegment, ...]
     parameters: Parameters
@@ -256,6 +257,7 @@ class UpdateResult(msgspec.Struct, frozen=True, gc=False):
     no_weight_reason: NoWeightReason | None = None  # set if it has credit but no weight
     deferral_reason: DeferralReason | None = None  # if set, `reward` is 0
     deferred_reward: int = 0  # a claim, until a `Transfer` releases it
+    has_accused_row: bool = False  # one member's failed check is neither confirmed nor refuted
 
 
 class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):

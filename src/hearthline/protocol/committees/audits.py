@@ -44,6 +44,7 @@ from hearthline.protocol.shards import Shard
 AUDIT_VALUE_COUNT = 2 * SKETCH_VALUE_COUNT  # the update's sketch, then the optimizer state's
 FAILURE_EXTRA_LEAD = 3  # beyond `first_audit_size`: 180 times less likely for 15% colluders
 SETTLEMENT_DRAW_FACTOR = 2  # of a disputed sample's first draws to its margin, for absent auditors
+_SETTLEMENT_ROUND_COUNT = 3  # that such an audit may take without them
 # No further audit starts while validators have this many replays each to do. The budget then goes
 # to finishing audits, instead of to starting more than it can finish.
 MAX_QUEUE_LENGTH = 2
@@ -225,7 +226,9 @@ class Audit(Vote):
             for validator in self._list_order()[: self.draw_count]:
                 if validator not in self.assigned_ms:
                     self.assign_validator(validator)
-        if self.request and self.request.dispute and self.is_open:
+        # A lasting fallback gives an unsettled sample time, so it needs no spare auditors.
+        is_urgent = self.registry.opening.fallback_round_count <= _SETTLEMENT_ROUND_COUNT
+        if self.request and self.request.dispute and self.is_open and is_urgent:
             self.extend_draws(SETTLEMENT_DRAW_FACTOR * self.request.auditor_count)
         return super().advance_vote()
 

@@ -64,11 +64,10 @@ class RowConfirmations:
         for repeat in list(self._running):
             self._finish_repeat(repeat)
 
-    def list_false_rows(self) -> set[int]:
-        """Return the indexes of the updates that have a false row, or probably have one."""
-        return self._false_indexes.union(
-            update.update_index for repeat in self._running for update in repeat.updates
-        )
+    def list_accused_rows(self) -> dict[int, bool]:
+        """Return True by the index of each update that has a false row, or probably has one."""
+        indexes = (update.update_index for repeat in self._running for update in repeat.updates)
+        return dict.fromkeys(self._false_indexes.union(indexes), True)
 
     def _open_repeats(self, row_indexes: list[int]) -> None:
         context, repeated_rows = self._context, dict[int, list[int]]()  # by checker

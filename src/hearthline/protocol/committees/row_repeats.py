@@ -179,20 +179,20 @@ class FailedRowChecks:
             if checkers is None or repeat.checker in checkers:
                 repeat.close_task()
 
-    def list_false_rows(self) -> set[int]:
-        """Return the indexes of the updates that have a false row, by the answers so far."""
+    def list_accused_rows(self) -> dict[int, bool]:
+        """Return whether the row is false, by the index of each update that is still accused."""
         verdicts = {
             update.update_index: verdict
             for repeat in self.repeats
             for update, verdict in zip(repeat.updates, repeat.verdicts, strict=True)
         }
-        indexes = set()
+        rows = {}
         for index, accusers in self._accusers.items():
             remaining = accusers[1:] if verdicts.get(index) is False else accusers
             count = sum(item not in self._registry.penalized for item in remaining)
-            if is_row_false(bool(verdicts.get(index)), count, self._scorer_count):
-                indexes.add(index)
-        return indexes
+            if count or verdicts.get(index):
+                rows[index] = is_row_false(bool(verdicts.get(index)), count, self._scorer_count)
+        return rows
 
 
 def list_accusers(

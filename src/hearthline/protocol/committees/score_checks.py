@@ -178,18 +178,21 @@ class ScoreChecker(AnswerChecker):
         )
         if self._rules.is_training_open:
             outcomes = self._list_open_outcomes(set(result.scorers), accusers, repeats)
+            accusations = {False}
         else:
             verdict = None
             for checker, failures in repeats.items():
                 count = sum(failures.values())
                 verdict = decide_repeat(count, len(failures) - count, len(result.scorers))
                 accusers = accusers - {checker} if verdict is False else accusers
-            outcomes = {
-                is_row_false(bool(verdict), len(counted), len(result.scorers))
-                for counted in (accusers, accusers - self._void_checkers)
-            }
+            counts = range(len(accusers - self._void_checkers), len(accusers) + 1)
+            outcomes = {is_row_false(bool(verdict), count, len(result.scorers)) for count in counts}
+            accusations = {count == 1 and not result.has_false_row for count in counts}
         require_evidence(
             result.has_false_row in outcomes, f"has_false_row of update {index} is wrong"
+        )
+        require_evidence(
+            result.has_accused_row in accusations, f"has_accused_row of update {index} is wrong"
         )
 
     def _list_open_outcomes(
@@ -286,9 +289,8 @@ class ScoreChecker(AnswerChecker):
 
     def _check_coverage(self) -> None:
         for index, update in enumerate(self._body.updates):
-            needs_report = (
-                update.reveal or update.measurement or update.scorers or update.has_false_row
-            )
+            is_accused = update.has_false_row or update.has_accused_row
+            needs_report = update.reveal or update.measurement or update.scorers or is_accused
             is_covered = index in self._scored_indexes or not needs_report
             require_evidence(is_covered, f"no committee signed a measurement of update {index}")
         if self._scored_indexes:

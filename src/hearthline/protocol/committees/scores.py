@@ -1,6 +1,6 @@
 """Turns locked leaves into scores, and passes the weights to the merge."""
 
-from collections.abc import Container
+from collections.abc import Mapping
 from typing import NamedTuple
 
 from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
@@ -25,6 +25,7 @@ class ScoredUpdate(NamedTuple):
     has_false_row: bool = False
     scorers: tuple[int, ...] = ()
     verdict: ReplayVerdict | None = None
+    has_accused_row: bool = False
 
 
 class Scores:
@@ -90,7 +91,7 @@ class Scores:
     def start_provisional_sum(self, leaf: Leaf, results: list[MeasuredUpdate]) -> None:
         """Sum `leaf` under the weights that `results` will probably get."""
         weights = [
-            (item.update, self._score_update(item, (), ()).result.weight)
+            (item.update, self._score_update(item, {}, ()).result.weight)
             for item in results
             if self.merge.has_update(item.update)
         ]
@@ -125,19 +126,17 @@ class Scores:
         self._fix_weights(leaf)
 
     def _score_leaf(self, leaf: Leaf) -> None:
-        false_rows = leaf.failed_checks.list_false_rows() if leaf.failed_checks else ()
+        rows = leaf.failed_checks.list_accused_rows() if leaf.failed_checks else {}
         scorers = tuple(leaf.counted)
         for item in leaf.results:
-            self.updates[item.update.update_index] = self._score_update(item, false_rows, scorers)
+            self.updates[item.update.update_index] = self._score_update(item, rows, scorers)
 
     def _score_update(
-        self, item: MeasuredUpdate, false_rows: Container[int], scorers: tuple[int, ...]
+        self, item: MeasuredUpdate, accused_rows: Mapping[int, bool], scorers: tuple[int, ...]
     ) -> ScoredUpdate:
         update = item.update
-        verdict, has_false_row = (
-            self._replays.get_verdict(update),
-            update.update_index in false_rows,
-        )
+        verdict, is_false = self._replays.get_verdict(update), accused_rows.get(update.update_index)
+        has_false_row, has_accused_row = is_false is True, is_false is False
         result = compute_credit(
             self._context.rules,
             item.measurement,
@@ -146,8 +145,11 @@ class Scores:
             standing=update.standing,
             verdict=verdict,
             is_certified=self._is_certified,
+            has_accused_row=has_accused_row,
         )
-        return ScoredUpdate(result, item.measurement, has_false_row, scorers, verdict)
+        return ScoredUpdate(
+            result, item.measurement, has_false_row, scorers, verdict, has_accused_row
+        )
 
     def _fix_weights(self, leaf: Leaf) -> None:
         updates = filter(self.merge.has_update, leaf.updates)

@@ -14,8 +14,8 @@ from hearthline.protocol.ledger.pending import AccountId, PendingAccount, build_
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.records import RoundOpening
 
-# For a key without vested pay. An active key's priority grows with the cube of its age, so it waits
-# 40% as long. With more, keys that always fail delay the others further (journal/audit-order.md).
+# For a key that has had no audit. An active key's priority grows with the cube of its age, so it
+# waits 40% as long. With more, new keys that fail delay the others more (journal/audit-order.md).
 FIRST_AUDIT_PRIORITY_FACTOR = 16
 _DISPUTE_BUDGET_DIVISOR = 4  # colluders can dispute every sample that they are drawn for
 
@@ -33,12 +33,13 @@ def list_audit_queue(
     accounts, number = ledger.accounts | ledger.claims, opening.round_number
     postponed = (account for account in accounts.values() if account.retry_round > number)
     postponed_counts = Counter(account.audit_target.round_number for account in postponed)
+    audited_keys = {*proven_keys, *ledger.failed_keys}
 
     def get_priority(account_id: AccountId) -> tuple[bool, int]:
         account = accounts[account_id]
         tranche = account.next_tranche
         priority = tranche.amount * (number - tranche.first_round) ** 2
-        if not (account.held or get_key(account_id) in proven_keys):
+        if not (account.held or get_key(account_id) in audited_keys):
             priority *= FIRST_AUDIT_PRIORITY_FACTOR
         postponed_count = postponed_counts.get(tranche.samples[0].round_number, 0)
         return account.in_audit is not None, priority >> 2 * postponed_count

@@ -1,11 +1,12 @@
 """Accounts of amounts that await an audit, and their identifiers."""
 
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 import msgspec
 
 from hearthline.protocol.committees.records import AuditProgress, AuditTarget, SampleDispute
 from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.ledger.refunds import AuditPredicate
 from hearthline.protocol.ledger.tranches import Tranche
 
 # KEY for a key's shared account, and KEY/ROUND for a separate one. A claim's ends in /deferred.
@@ -66,6 +67,16 @@ def build_separate_id(target: AuditTarget) -> AccountId:
 def build_claim_id(account_id: AccountId) -> AccountId:
     """Return the ID of the claim that corresponds to the shared or separate `account_id`."""
     return f"{account_id}/deferred"
+
+
+def build_audit_predicate(accounts: Iterable[tuple[AccountId, PendingAccount]]) -> AuditPredicate:
+    """Return whether a key has an unaudited amount in `accounts`, from a given round or earlier."""
+    first_rounds: dict[PublicKey, int] = {}
+    for account_id, account in accounts:
+        if tranche := account.in_audit or account.unaudited:
+            key, number = get_key(account_id), tranche.first_round
+            first_rounds[key] = min(number, first_rounds.get(key, number))
+    return lambda key, last_round: key in first_rounds and first_rounds[key] <= last_round
 
 
 def get_key(account_id: AccountId) -> PublicKey:

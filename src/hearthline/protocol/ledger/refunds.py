@@ -4,20 +4,29 @@ A round whose accepted updates exceed its budget pays each of them less than the
 tells honest newcomers from Sybil keys before their audits, so each key keeps a claim to its
 shortfall until then. All claims of a period get the same share, and a refund is pending like an
 award, with a sample in proportion to the shortfalls. A false update therefore expects no refund.
+Deferred pay is refunded in the same way, by the amounts that a `ClaimPeriod` computes.
 """
 
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
+from typing import TypeVar
 
 import msgspec
 
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.ledger.claim_periods import (
+    NEGLIGIBLE_PERCENT,
+    ClaimPeriod,
+    RoundShares,
+    Tier,
+)
+from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 
 PERIOD_CHANGE_PERCENT = 5  # a larger change of the number of awards starts a new period
 MAX_PERIOD_COUNT = 4  # from which such a change starts none: each period holds a sample per key
-# Of a period's claims, this share may still await audits when it is refunded. Forfeits of up to
-# this share of its awards return to the budget, because a refund costs departed keys' audits.
-NEGLIGIBLE_PERCENT = 2
+
+# Whether a key has an unaudited amount from the given round or an earlier one.
+AuditPredicate = Callable[[PublicKey, int], bool]
 
 
 class Award(msgspec.Struct, frozen=True, gc=False):
@@ -46,7 +55,7 @@ class DilutedPeriod(msgspec.Struct):
     claims: dict[str, RefundClaim] = {}
     is_restored: bool = False  # from a backup, so a lost round may have refunded it
 
-    def is_audited(self, awaits_audit: Callable[[PublicKey, int], bool]) -> bool:
+    def is_audited(self, awaits_audit: AuditPredicate) -> bool:
         """Return whether the claims of keys that await an audit of this period are negligible."""
         limit = sum(claim.shortfall for claim in self.claims.values()) * NEGLIGIBLE_PERCENT // 100
         for key, claim in self.claims.items():
@@ -70,6 +79,9 @@ class DilutedPeriod(msgspec.Struct):
         return refunds
 
 
+Period = TypeVar("Period", DilutedPeriod, ClaimPeriod)
+
+
 class RefundInputs(msgspec.Struct, frozen=True):
     """What a round's refunds depend on, besides the public awards and forfeits."""
 
@@ -77,12 +89,16 @@ class RefundInputs(msgspec.Struct, frozen=True):
     max_amount: int = 0
     # `RefundLedger.prepaid_amounts`, if one of those periods is restored.
     prepaid_amounts: dict[str, int] = {}
+    expired_keys: tuple[PublicKey, ...] = ()  # that have lost a claim without an audit
+    claim_period_indexes: tuple[int, ...] = ()  # of the claim periods whose audits have ended
+    claim_amount: int = 0  # of their refunds, which is spent like released pay
 
 
 class RefundLedger(msgspec.Struct):
     """The diluted periods whose awards or refunds can still be forfeited, oldest first."""
 
     periods: list[DilutedPeriod] = []
+    claim_periods: list[ClaimPeriod] = []
     # By key: what settlements may have paid as refunds of restored periods, in lost rounds.
     prepaid_amounts: dict[str, int] = {}
     # (round, key, amount) of the restored periods' refunds since the last settlement.
@@ -97,7 +113,7 @@ class RefundLedger(msgspec.Struct):
         """Record the shortfalls of a round's `awards`, given one secret draw for each."""
         if not any(award.shortfall for award in awards):
             return
-        period = self._select_period(len(awards))
+        period = _select_period(self.periods, DilutedPeriod(len(awards)))
         period.last_round, claims = round_number, period.claims
         for award, draw in zip(awards, draws, strict=True):
             key, shortfall = award.target.shard.worker, award.shortfall
@@ -117,29 +133,85 @@ class RefundLedger(msgspec.Struct):
                 period.forfeited_amount += min(amount, claim.amount)
                 amount = max(0, amount - claim.amount)
 
+    def add_shares(self, round_number: int, round_: RoundShares, draws: Sequence[int]) -> None:
+        """Record the shares of a round with diluted claims, given one secret draw for each."""
+        if round_.max_amount is None:
+            period = ClaimPeriod(len(round_.shares), round_number)
+            period = _select_period(self.claim_periods, period)
+        else:
+            self.claim_periods.append(period := ClaimPeriod(0, round_number, round_.max_amount))
+        period.add_round(round_number, round_, draws)
+
+    def update_shares(
+        self, transfers: Sequence[Transfer], expired_keys: Iterable[PublicKey]
+    ) -> None:
+        """Apply a round's audits and expired claims to the claim periods."""
+        for period in self.claim_periods:
+            for transfer in transfers:
+                if transfer.reason is TransferReason.AUDIT_FAILED:
+                    period.remove_key(transfer.key)
+                elif transfer.vested:
+                    period.add_vesting(transfer.key, transfer.vested, transfer.audited_round)
+            for key in expired_keys:
+                period.remove_key(key)
+
+    def sum_credible_refunds(self, kept_keys: Set[PublicKey]) -> int:
+        """Return what the claim periods would refund now; of suspect shares, only `kept_keys`'."""
+        return sum(
+            amount
+            for period in self.claim_periods
+            for tier, key, amount in period.iterate_refunds()
+            if tier is not Tier.SUSPECT or key in kept_keys
+        )
+
+    def list_samples(self) -> list[AuditTarget]:
+        """Return the updates with which refunds may be audited."""
+        samples = [claim.sample for period in self.periods for claim in period.claims.values()]
+        for shares in (item for period in self.claim_periods for item in period.shares):
+            samples += (share.sample for share in shares.values() if share.sample)
+        return samples
+
     def add_lost_payments(self, amounts: Mapping[PublicKey, int]) -> None:
         """Count `amounts`, which were paid for lost rounds, toward the present claims' refunds."""
-        claimants = {key for period in self.periods for key in period.claims}
+        for period in self._list_periods():
+            period.is_restored = True
+        claimants = {key for key, _ in self._iterate_restored_shortfalls()}
         for key in sorted(claimants & amounts.keys()):
             self.prepaid_amounts[key] = self.prepaid_amounts.get(key, 0) + amounts[key]
-        for period in self.periods:
-            period.is_restored = True
 
     def prepay_restored_claims(self) -> None:
         """Count the restored periods' claims as refunded by an export whose amounts are unknown."""
-        for period in self.periods:
-            for key, claim in period.claims.items() if period.is_restored else ():
-                self.prepaid_amounts[key] = self.prepaid_amounts.get(key, 0) + claim.shortfall
+        for key, shortfall in self._iterate_restored_shortfalls():
+            self.prepaid_amounts[key] = self.prepaid_amounts.get(key, 0) + shortfall
 
     def build_inputs(
-        self, awaits_audit: Callable[[PublicKey, int], bool], max_amount: int
+        self, has_claim: AuditPredicate, awaits_audit: AuditPredicate, remaining_budget: int | None
     ) -> RefundInputs:
-        """Return the inputs of the refunds that are due, up to `max_amount`."""
-        periods = enumerate(self.periods)
-        indexes = tuple(index for index, period in periods if period.is_audited(awaits_audit))
-        if self.prepaid_amounts and any(self.periods[index].is_restored for index in indexes):
-            return RefundInputs(indexes, max_amount, dict(self.prepaid_amounts))
-        return RefundInputs(indexes, max_amount)
+        """Return the inputs of the refunds that are due, within `remaining_budget` if any."""
+        ended = {i: item for i, item in enumerate(self.periods) if item.is_audited(awaits_audit)}
+        repriced = {
+            index: period
+            for index, period in enumerate(self.claim_periods)
+            if period.is_audited(has_claim, awaits_audit)
+        }
+        max_amount, claim_amount = self.limit_amounts(repriced, remaining_budget)
+        is_restored = any(item.is_restored for item in ended.values())
+        is_restored |= any(item.is_restored for item in repriced.values())
+        prepaid_amounts = dict(self.prepaid_amounts) if is_restored else {}
+        return RefundInputs(
+            tuple(ended), max_amount, prepaid_amounts, (), tuple(repriced), claim_amount
+        )
+
+    def limit_amounts(
+        self, claim_period_indexes: Iterable[int], remaining_budget: int | None
+    ) -> tuple[int, int]:
+        """Return `max_amount` and `claim_amount` of the `RefundInputs` with these indexes."""
+        periods = (self.claim_periods[index] for index in claim_period_indexes)
+        claim_amount = sum(amount for item in periods for _, _, amount in item.iterate_refunds())
+        if remaining_budget is None:
+            return self.reserved_amount, claim_amount
+        max_amount = min(self.reserved_amount, remaining_budget)
+        return max_amount, min(claim_amount, remaining_budget - max_amount)
 
     def issue_refunds(self, round_number: int, inputs: RefundInputs) -> list[Award]:
         """Refund the audited periods. Such a period stays, since refunds can be forfeited too."""
@@ -155,9 +227,33 @@ class RefundLedger(msgspec.Struct):
                     continue
             remaining_periods.append(period)
         self.periods = remaining_periods
-        if not any(period.is_restored for period in self.periods):
+        refunds += self._reprice_claims(round_number, inputs)
+        if not any(period.is_restored for period in self._list_periods()):
             self.prepaid_amounts = {}
         return refunds
+
+    def _reprice_claims(self, round_number: int, inputs: RefundInputs) -> list[Award]:
+        refunds: list[Award] = []
+        remaining_periods, max_amount = [], inputs.claim_amount
+        for index, period in enumerate(self.claim_periods):
+            if index in inputs.claim_period_indexes:
+                awards = [Award(*item) for item in period.issue_refunds(round_number, max_amount)]
+                max_amount -= sum(award.amount for award in awards)
+                is_restored = period.is_restored
+                refunds += self._reissue_refunds(round_number, awards) if is_restored else awards
+                if not awards:
+                    continue
+            remaining_periods.append(period)
+        self.claim_periods = remaining_periods
+        return refunds
+
+    def _list_periods(self) -> list[DilutedPeriod | ClaimPeriod]:
+        return [*self.periods, *self.claim_periods]
+
+    def _iterate_restored_shortfalls(self) -> Iterator[tuple[PublicKey, int]]:
+        for period in (item for item in self._list_periods() if item.is_restored):
+            for claims in period.shares if isinstance(period, ClaimPeriod) else [period.claims]:
+                yield from ((key, claim.shortfall) for key, claim in claims.items())
 
     def _reissue_refunds(self, round_number: int, refunds: Sequence[Award]) -> Iterator[Award]:
         """Yield and record the parts of a restored period's `refunds` that are not prepaid."""
@@ -170,14 +266,18 @@ class RefundLedger(msgspec.Struct):
             elif amount:
                 self.prepaid_amounts[key] = -amount
 
-    def _select_period(self, award_count: int) -> DilutedPeriod:
-        """The oldest period takes no further round, so that its audits can end."""
-        unrefunded_periods = [period for period in self.periods if period.award_count]
-        if len(unrefunded_periods) > 1:
-            period = unrefunded_periods[-1]
-            change = abs(award_count - period.award_count)
-            is_similar = 100 * change <= PERIOD_CHANGE_PERCENT * period.award_count
-            if is_similar or len(self.periods) >= MAX_PERIOD_COUNT:
-                return period
-        self.periods.append(DilutedPeriod(award_count))
-        return self.periods[-1]
+
+def _select_period(periods: list[Period], new_period: Period) -> Period:
+    """Return the last open one of `periods`, or else append `new_period`.
+
+    The oldest period takes no further round, so that its audits can end.
+    """
+    open_periods = [period for period in periods if period.award_count]
+    if len(open_periods) > 1:
+        period = open_periods[-1]
+        change = abs(new_period.award_count - period.award_count)
+        is_similar = 100 * change <= PERIOD_CHANGE_PERCENT * period.award_count
+        if is_similar or len(periods) >= MAX_PERIOD_COUNT:
+            return period
+    periods.append(new_period)
+    return new_period

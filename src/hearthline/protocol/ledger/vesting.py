@@ -27,9 +27,11 @@ from hearthline.protocol.committees.records import (
     SampleDispute,
 )
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
+from hearthline.protocol.ledger.claim_periods import RoundShares
 from hearthline.protocol.ledger.pending import (
     AccountId,
     PendingAccount,
+    build_audit_predicate,
     build_claim_id,
     build_separate_id,
     get_key,
@@ -66,6 +68,8 @@ class VestingLedger(msgspec.Struct):
     pending_amount: int = 0
     claims: dict[str, PendingAccount] = {}  # oldest first
     deferred_amount: int = 0
+    # Whose last audit has failed. A key is forgotten once it has neither an account nor a claim.
+    failed_keys: list[PublicKey] = []
     refunds: RefundLedger = msgspec.field(default_factory=RefundLedger)
     past_tolerances: list[tuple[int, float]] = []  # (last round, `audit_tolerance`), oldest first
 
@@ -99,7 +103,6 @@ class VestingLedger(msgspec.Struct):
 
         Those rounds may have refunded or released them already.
         """
-        self.refunds.add_lost_payments(amounts)
         remaining = Counter(amounts)
         for claim_id, claim in self.claims.items():
             for tranche in claim.tranches:
@@ -107,6 +110,7 @@ class VestingLedger(msgspec.Struct):
                 remaining[get_key(claim_id)] -= amount
                 tranche.amount -= amount
                 self.deferred_amount -= amount
+        self.refunds.add_lost_payments(+remaining)
 
     def sum_amounts_by_key(self) -> dict[PublicKey, int]:
         """Return each key's pending amount."""
@@ -155,6 +159,7 @@ class VestingLedger(msgspec.Struct):
         *,
         separate_keys: Set[PublicKey] = frozenset(),
         deferrals: Sequence[Deferral] = (),
+        shares: RoundShares | None = None,
         max_released_amount: int = DRAW_LIMIT,
     ) -> list[Transfer]:
         """Add a round's `awards` and `deferrals`, apply its `audits`, and return the transfers.
@@ -186,6 +191,9 @@ class VestingLedger(msgspec.Struct):
         claim_draws = draw_integers(sample_seed, len(awards), DRAW_LIMIT, "claims").tolist()
         self.refunds.add_claims(round_number, awards, claim_draws)
         self._add_deferrals(round_number, sample_seed, deferrals)
+        if shares:
+            share_draws = draw_integers(sample_seed, len(shares.shares), DRAW_LIMIT, "shares")
+            self.refunds.add_shares(round_number, shares, share_draws.tolist())
         # Failures come first, so that they also forfeit what another audit of the key would vest.
         failed_keys = {audit.target.shard.worker for audit in audits if not audit.is_passed}
         forfeited_amounts = self._remove_accounts(failed_keys)
@@ -204,6 +212,10 @@ class VestingLedger(msgspec.Struct):
                 else:
                     amount = self._vest_audited(account_id, round_number)
                     transfers.append(_build_vesting(target, amount))
+        if self.failed_keys or failed_keys:
+            keys = set(map(get_key, self.accounts | self.claims)).intersection(self.failed_keys)
+            keys.difference_update(audit.target.shard.worker for audit in audits)
+            self.failed_keys = sorted(keys | failed_keys)
         self.pending_amount += sum(t.released - t.vested - t.forfeited for t in transfers)
         return transfers
 
@@ -228,34 +240,41 @@ class VestingLedger(msgspec.Struct):
                     del self.accounts[account_id]
         return transfers
 
-    def expire_claims(self, opening: RoundOpening, proven_keys: Set[PublicKey]) -> bool:
-        """Drop the claims that will get no audit, and return whether one was a disputed sample.
+    def expire_claims(
+        self, opening: RoundOpening, proven_keys: Set[PublicKey]
+    ) -> dict[PublicKey, bool]:
+        """Drop the claims that will get no audit. Return, by key, whether one was disputed.
 
         A key without other pay may be one of any number of Sybils. Waived rounds cannot be
         replayed, and a deferred update is paid only after a replay.
         """
         if not self.claims:
-            return False
-        parameters, kept_keys = opening.parameters, {*proven_keys, *map(get_key, self.accounts)}
+            return {}
+        parameters, kept_keys = opening.parameters, self._list_kept_keys(proven_keys)
         oldest_round = opening.round_number - parameters.slot_retention_rounds
-        has_dropped_dispute = False
+        expired: dict[PublicKey, bool] = {}
         for claim_id, claim in sorted(self.claims.items(), key=lambda item: not item[1].is_suspect):
+            key = get_key(claim_id)
             if claim.in_audit:
                 if claim.audit_target.round_number <= parameters.last_waived_round:
-                    has_dropped_dispute |= claim.dispute is not None
+                    expired[key] = expired.get(key, False) or claim.dispute is not None
                     self._close_claim_audit(claim_id)
-            elif not (claim.dispute or get_key(claim_id) in kept_keys):
+            elif not (claim.dispute or key in kept_keys):
                 is_old = claim.is_suspect and claim.next_tranche.first_round < oldest_round
                 if is_old or len(self.claims) > MAX_CLAIM_COUNT:
                     self.deferred_amount -= self.claims.pop(claim_id).amount
-        return has_dropped_dispute
+                    expired.setdefault(key, False)
+        return expired
 
     def sum_credible_claims(self, proven_keys: Set[PublicKey]) -> int:
-        """Return the deferred amount without the suspect claims that anyone can make for free."""
-        return sum(
+        """Return the claims and their refunds, without those that can expire by their age."""
+        if not (self.claims or self.refunds.claim_periods):
+            return 0
+        kept_keys = self._list_kept_keys(proven_keys)
+        return self.refunds.sum_credible_refunds(kept_keys) + sum(
             claim.amount
             for claim_id, claim in self.claims.items()
-            if not claim.is_suspect or get_key(claim_id) in proven_keys
+            if not claim.is_suspect or get_key(claim_id) in kept_keys
         )
 
     def describe_stalled_audits(self) -> str | None:
@@ -277,12 +296,13 @@ class VestingLedger(msgspec.Struct):
         """Return the number of accounts that belong to none of `active_keys`."""
         return sum(get_key(account_id) not in active_keys for account_id in self.accounts)
 
-    def build_refund_inputs(self, max_amount: int) -> RefundInputs:
-        """Return the inputs of the refunds that are due, up to `max_amount`."""
-        first_rounds = self._find_unaudited_rounds() if self.refunds.periods else {}
-        return self.refunds.build_inputs(
-            lambda key, last: key in first_rounds and first_rounds[key] <= last, max_amount
-        )
+    def build_refund_inputs(self, remaining_budget: int | None) -> RefundInputs:
+        """Return the inputs of the refunds that are due, within `remaining_budget` if any."""
+        if not (self.refunds.periods or self.refunds.claim_periods):
+            return RefundInputs()
+        accounts = (item for item in self.accounts.items() if item[1].stall_count <= 1)
+        has_claim, awaits_audit = map(build_audit_predicate, (self.claims.items(), accounts))
+        return self.refunds.build_inputs(has_claim, awaits_audit, remaining_budget)
 
     def issue_refunds(
         self, round_number: int, sample_seed: Seed, inputs: RefundInputs
@@ -302,12 +322,16 @@ class VestingLedger(msgspec.Struct):
 
     def list_samples(self) -> list[AuditTarget]:
         """Return every update that an audit may still replay."""
-        samples = [claim.sample for item in self.refunds.periods for claim in item.claims.values()]
+        samples = self.refunds.list_samples()
         for account in (*self.accounts.values(), *self.claims.values()):
             for tranche in account.tranches:
                 samples += tranche.samples
                 samples += (part.sample for part in tranche.parts if part.sample)
         return samples
+
+    def _list_kept_keys(self, proven_keys: Set[PublicKey]) -> set[PublicKey]:
+        """Return the keys whose claims do not expire."""
+        return {*proven_keys, *map(get_key, self.accounts)}
 
     def _find_account_id(self, target: AuditTarget) -> AccountId:
         """Return the account or claim whose audit replays `target`."""
@@ -362,15 +386,6 @@ class VestingLedger(msgspec.Struct):
         for account_id in [item for item in self.accounts if get_key(item) in keys]:
             amounts[get_key(account_id)] += self.accounts.pop(account_id).amount
         return amounts
-
-    def _find_unaudited_rounds(self) -> dict[PublicKey, int]:
-        """Return each key's first round with an unaudited award that can be audited."""
-        first_rounds: dict[PublicKey, int] = {}
-        for account_id, account in self.accounts.items():
-            if (tranche := account.in_audit or account.unaudited) and account.stall_count <= 1:
-                key, number = get_key(account_id), tranche.first_round
-                first_rounds[key] = min(number, first_rounds.get(key, number))
-        return first_rounds
 
     def _add_award(
         self,

@@ -1,6 +1,6 @@
 """Finalization: the round's record, its rewards, transfers and slashes, and the next pool state."""
 
-from collections.abc import Iterator, Mapping, Set
+from collections.abc import Iterable, Iterator, Mapping, Set
 from dataclasses import dataclass, field
 
 import msgspec
@@ -17,6 +17,7 @@ from hearthline.protocol.crypto import (
     sign_message,
 )
 from hearthline.protocol.ledger.backlog import describe_backlog, select_separate_keys
+from hearthline.protocol.ledger.claim_periods import RoundShares
 from hearthline.protocol.ledger.refunds import Award, RefundInputs
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.ledger.vesting import Deferral
@@ -55,6 +56,7 @@ class _WorkerSettlement:
     encoded_updates: list[msgspec.Raw] = field(default_factory=list)
     awards: list[Award] = field(default_factory=list)
     deferrals: list[Deferral] = field(default_factory=list)  # without their disputes
+    shares: RoundShares | None = None
     body_buffer: bytearray = field(default_factory=bytearray)
 
 
@@ -95,13 +97,14 @@ def finalize_round(
         secret, "audit-samples", round_.opening.job_number, round_.number
     )
     disputed_keys = pool.vesting.list_disputed_keys()
-    body = _settle_round(pool, round_, results, workers, sample_seed)
+    body, has_waived_dispute = _settle_round(pool, round_, results, workers, sample_seed)
     digest = compute_body_digest(
         replace(body, updates=workers.encoded_updates), workers.body_buffer
     )
     header = _build_header(round_, body, digest, results)
     _advance_pool(pool, round_, header, body)
-    _advance_fallback(pool, header, body, disputed_keys.union(results.sample_disputes))
+    disputed_keys.update(results.sample_disputes)
+    _advance_fallback(pool, header, body, disputed_keys, has_waived_dispute=has_waived_dispute)
     statement = HeaderStatement(round_.number, pool.previous_digest)
     signature = sign_message(derive_signing_key(secret), pool_id, statement).signature
     token_counts = [
@@ -141,8 +144,9 @@ def _settle_workers(
         for shard, (result, *_) in zip(shards, outcomes, strict=True)
     ]
     rewards = compute_worker_rewards(opening, round_.challenge.rules, inputs)
-    rows = zip(commits, shards, outcomes, *rewards, strict=True)
-    for index, (commit, shard, outcome, reward, undiluted, deferred) in enumerate(rows):
+    rows = zip(commits, shards, outcomes, rewards.pending, rewards.deferred, strict=True)
+    targets = {}
+    for index, (commit, shard, outcome, reward, deferred) in enumerate(rows):
         if index % _UPDATES_PER_SLICE == 0:
             yield
         entry, reason = reveals.get(index), outcome.result.deferral_reason
@@ -164,11 +168,12 @@ def _settle_workers(
             no_weight_reason=outcome.result.no_weight_reason,
             deferral_reason=reason,
             deferred_reward=deferred,
+            has_accused_row=outcome.has_accused_row,
         )
         if entry is not None:
-            target = AuditTarget(round_.number, shard, entry.sketch)
+            target = targets[index] = AuditTarget(round_.number, shard, entry.sketch)
             if reward:
-                settlement.awards.append(Award(target, reward, undiluted - reward))
+                settlement.awards.append(Award(target, reward, rewards.get_shortfall(index)))
             elif deferred or (outcome.verdict and outcome.verdict.is_contradicted):
                 is_suspect = reason is not None and reason.is_failed_test
                 settlement.deferrals.append(Deferral(target, deferred, is_suspect))
@@ -176,6 +181,8 @@ def _settle_workers(
         settlement.encoded_updates.append(msgspec.Raw(encoded := msgspec.json.encode(result)))
         # The body's page faults then happen now. Its other fields are smaller than `updates`.
         settlement.body_buffer += 2 * encoded
+    yield
+    settlement.shares = rewards.build_shares(targets.__getitem__)
 
 
 def _settle_round(
@@ -184,15 +191,29 @@ def _settle_round(
     results: CommitteeResults,
     workers: _WorkerSettlement,
     sample_seed: Seed,
-) -> RoundBody:
-    """Apply the round's slashes, awards and audits to `pool`, and return its body."""
+) -> tuple[RoundBody, bool]:
+    """Apply the round's slashes, awards and audits to `pool`.
+
+    Return its body, and whether a waiver has dropped a disputed sample.
+    """
     assert round_.challenge is not None
     opening, awards = round_.opening, workers.awards
     pay_units = [validator.pay_units for validator in results.validators]
     rewards = compute_validator_rewards(opening, round_.challenge.rules, pay_units)
     pool.progress.spent_amount += sum(award.amount for award in awards) + sum(rewards)
-    transfers, refund_inputs = _settle_awards(pool, round_, results, workers, sample_seed)
-    return RoundBody(
+    transfers = _settle_awards(pool, round_, results, workers, sample_seed)
+    refund_inputs, expired = RefundInputs(), {}
+    if round_.abandon_reason is None:
+        expired = pool.vesting.expire_claims(opening, _list_proven_keys(pool, transfers))
+        pool.vesting.refunds.update_shares(transfers, expired)
+        remaining_budget = pool.progress.compute_unspent_budget(opening.parameters)
+        refund_inputs = pool.vesting.build_refund_inputs(remaining_budget)
+        refund_inputs = replace(refund_inputs, expired_keys=tuple(expired))
+        refunds = pool.vesting.issue_refunds(round_.number, sample_seed, refund_inputs)
+        pool.progress.add_transfers(refunds)
+        pool.progress.reserved_amount = pool.vesting.refunds.reserved_amount
+        transfers += refunds
+    body = RoundBody(
         opening=opening,
         seed=round_.seed,
         challenge=round_.challenge,
@@ -216,6 +237,14 @@ def _settle_round(
             if item[0] not in round_.submissions.indexes
         ),
     )
+    return body, any(expired.values())
+
+
+def _list_proven_keys(pool: PoolState, transfers: Iterable[Transfer]) -> set[PublicKey]:
+    """Return the keys whose claims do not expire with the round of `transfers`."""
+    if not pool.vesting.claims:
+        return set()
+    return pool.established.list_proven_keys().union(item.key for item in transfers)
 
 
 def _settle_validator(
@@ -231,9 +260,9 @@ def _settle_awards(
     results: CommitteeResults,
     workers: _WorkerSettlement,
     sample_seed: Seed,
-) -> tuple[list[Transfer], RefundInputs]:
+) -> list[Transfer]:
     number, opening, vesting = round_.number, round_.opening, pool.vesting
-    transfers, inputs, awards = [], RefundInputs(), workers.awards
+    transfers, awards = [], workers.awards
     if opening.procedure.mode == "open":
         reason = TransferReason.OPEN_TRAINING
         transfers = [
@@ -244,10 +273,9 @@ def _settle_awards(
         replace(item, dispute=results.sample_disputes.get(item.target.shard.worker))
         for item in workers.deferrals
     ]
-    reserved_amount = pool.progress.reserved_amount
-    room = pool.progress.limit_to_budget(
-        opening.parameters, reserved_amount + vesting.deferred_amount
-    )
+    max_released_amount = vesting.deferred_amount
+    if (unspent_budget := pool.progress.compute_unspent_budget(opening.parameters)) is not None:
+        max_released_amount = max(0, unspent_budget - pool.progress.reserved_amount)
     transfers += vesting.settle_round(
         number,
         sample_seed,
@@ -256,19 +284,13 @@ def _settle_awards(
         results.unfinished_audits,
         separate_keys=select_separate_keys(opening, workers.updates, len(vesting.accounts)),
         deferrals=deferrals,
-        max_released_amount=max(0, room - reserved_amount),
+        shares=workers.shares,
+        max_released_amount=max_released_amount,
     )
     if round_.abandon_reason is None:
         transfers += vesting.waive_audits(opening.parameters.last_waived_round)
     pool.progress.add_transfers(transfers)
-    if round_.abandon_reason is None:
-        limit = pool.progress.limit_to_budget(opening.parameters, vesting.refunds.reserved_amount)
-        inputs = vesting.build_refund_inputs(limit)
-        refunds = vesting.issue_refunds(number, sample_seed, inputs)
-        pool.progress.add_transfers(refunds)
-        pool.progress.reserved_amount = vesting.refunds.reserved_amount
-        transfers += refunds
-    return transfers, inputs
+    return transfers
 
 
 def _build_header(
@@ -316,11 +338,13 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     pool.model, pool.velocity = header.model, header.velocity
     pool.reference = compute_next_reference(body)
     pool.schedule = advance_schedule(body.opening, header)
-    pool.progress.add_round(body.opening.parameters, header)
+    pool.progress.add_round(body.opening.parameters, header, body.refund_inputs.claim_amount)
     pool.progress.update_last_payout(header, body.updates)
     if header.job_number != pool.job_number:  # the next job was logged during this round
         pool.reset_training()
     pool.established.add_round(body, header)
+    proven_keys = pool.established.list_proven_keys()
+    pool.progress.claimed_amount = pool.vesting.sum_credible_claims(proven_keys)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
     departed_count = pool.vesting.count_departed_accounts(count_accepted_sequences(body).keys())
     backlog_warning = describe_backlog(body.opening, departed_count)
@@ -328,16 +352,18 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
 
 
 def _advance_fallback(
-    pool: PoolState, header: RoundHeader, body: RoundBody, disputed_keys: Set[PublicKey]
+    pool: PoolState,
+    header: RoundHeader,
+    body: RoundBody,
+    disputed_keys: Set[PublicKey],
+    *,
+    has_waived_dispute: bool,
 ) -> None:
-    """Expire claims, and start a lasting fallback if a key with a disputed sample has failed."""
+    """Start a lasting fallback if a key with a disputed sample has failed."""
     if header.abandon_reason is not None:
         return
     accusers = (key for audit in body.audits for key in audit.false_accusers)
     pool.fallback.finish_round(has_reveals=header.reveal_count > 0, false_accusers=accusers)
-    proven_keys = pool.established.list_proven_keys()
-    has_failed = pool.vesting.expire_claims(body.opening, proven_keys)
-    pool.progress.claimed_amount = pool.vesting.sum_credible_claims(proven_keys)
     failed_keys = (audit.target.shard.worker for audit in body.audits if not audit.is_passed)
-    if has_failed or not disputed_keys.isdisjoint(failed_keys):
+    if has_waived_dispute or not disputed_keys.isdisjoint(failed_keys):
         pool.fallback.start_fallback(body.opening.parameters, FallbackReason.FAILED_AUDIT)

@@ -84,6 +84,7 @@ def build_opening(spec: ModelSpec, pool: PoolState, round_seed: Seed) -> RoundOp
         excluded_auditors=pool.fallback.list_excluded_indexes(validators),
         ticket_bits=max(parameters.min_ticket_bits, pool.ticket_bits),
         reward_budget=pool.progress.compute_reward_budget(parameters),
+        remaining_budget=pool.progress.compute_uncommitted_budget(parameters),
         validators=validators,
         data=pool.data,
         parameters=parameters,

@@ -131,6 +131,7 @@ def compute_credit(
     standing: Standing,
     verdict: ReplayVerdict | None,
     is_certified: bool,
+    has_accused_row: bool = False,
 ) -> Credit:
     """Score one update. A replay that reproduces it overrides the statistical tests."""
     if not 0 <= measurement.norm <= rules.max_update_norm:
@@ -148,8 +149,11 @@ def compute_credit(
         deferral_reason = None
     elif verdict and verdict.is_contradicted:
         deferral_reason = DeferralReason.DISPUTED
-    elif deferral_reason is None and rules.min_excess is None and not standing.is_vetted:
-        deferral_reason = DeferralReason.UNTESTED
+    elif deferral_reason is None and not standing.is_vetted:
+        if rules.min_excess is None:
+            deferral_reason = DeferralReason.UNTESTED
+        elif has_accused_row:
+            deferral_reason = DeferralReason.ACCUSED_ROW
     min_gain = rules.reference_credit // _MIN_CREDIT_DIVISOR
     credit = _limit_gain(rules, max(gain, min_gain), sequence_count)
     reason = find_no_weight_reason(standing, verdict, is_certified=is_certified)

@@ -45,12 +45,13 @@ class DeferralReason(StrEnum):
     NOT_FROM_SHARD = "not_from_shard"
     NO_GAIN = "no_gain"
     UNTESTED = "untested"
+    ACCUSED_ROW = "accused_row"
     DISPUTED = "disputed"
 
     @property
     def is_failed_test(self) -> bool:
         """Whether the update failed a test that honest updates rarely fail."""
-        return self not in (DeferralReason.UNTESTED, DeferralReason.DISPUTED)
+        return self not in (self.UNTESTED, self.ACCUSED_ROW, self.DISPUTED)
 
 
 class NoWeightReason(StrEnum):

@@ -35,6 +35,9 @@ _DEFERRALS = {
     DeferralReason.NOT_FROM_SHARD: "The update helps its shard's rows no more than other text.",
     DeferralReason.NO_GAIN: _NO_GAIN,
     DeferralReason.UNTESTED: "The key is not vetted, and the round's shard test was off.",
+    DeferralReason.ACCUSED_ROW: (
+        "The key is not vetted, and a validator's failed row check was not repeated in time."
+    ),
     DeferralReason.DISPUTED: "A validator that replayed the shard reported another result.",
 }
 _NO_WEIGHTS = {

@@ -1,10 +1,12 @@
 """A round's payout, which follows the accepted work. All arithmetic is in integers."""
 
 import itertools
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from statistics import median_high, median_low
 from typing import NamedTuple
 
+from hearthline.protocol.committees.records import AuditTarget
+from hearthline.protocol.ledger.claim_periods import RoundShares, Share, Tier
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.scoring.decisions import DeferralReason, Standing
@@ -26,9 +28,43 @@ class PayInput(NamedTuple):
 class WorkerRewards(NamedTuple):
     """The rewards of a round's updates. Each is pending or deferred, or neither."""
 
-    pending: list[int]
-    undiluted: list[int]  # what `pending` would be without the limit of the round's budget
-    deferred: list[int]
+    tiers: list[Tier]
+    full_amounts: list[int]  # without the limit of the round's budget
+    diluted_amounts: list[int]  # without the limit of `total_budget`
+    amounts: list[int]
+    budget: int
+    max_amount: int | None  # what `total_budget` leaves, if that has lowered `amounts`
+
+    @property
+    def pending(self) -> list[int]:
+        """Each update's pending reward."""
+        return [0 if tier else item for tier, item in zip(self.tiers, self.amounts, strict=True)]
+
+    @property
+    def deferred(self) -> list[int]:
+        """Each update's deferred reward."""
+        return [item if tier else 0 for tier, item in zip(self.tiers, self.amounts, strict=True)]
+
+    def get_shortfall(self, index: int) -> int:
+        """Return the most that forfeits can refund to the pending update `index`."""
+        return self.full_amounts[index] - self.diluted_amounts[index]
+
+    def build_shares(self, get_target: Callable[[int], AuditTarget]) -> RoundShares | None:
+        """Return the paid updates' shares, if repricing can add to one. Updates are by index."""
+        rows = zip(self.tiers, self.full_amounts, self.diluted_amounts, self.amounts, strict=True)
+        shortfalls = [
+            (full_amount if tier else diluted_amount) - amount if amount else 0
+            for tier, full_amount, diluted_amount, amount in rows
+        ]
+        if not any(shortfalls):
+            return None
+        shares = []
+        for index, amount in enumerate(self.amounts):
+            if amount:
+                target = get_target(index)
+                share = Share(self.full_amounts[index], amount, shortfalls[index], target)
+                shares.append((self.tiers[index], target.shard.worker, share))
+        return RoundShares(self.budget, self.max_amount, shares)
 
 
 def compute_reward_pools(parameters: Parameters, reward_budget: int) -> tuple[int, int]:
@@ -84,13 +120,12 @@ def _limit_rewards(rewards: Sequence[int], shares: Sequence[int], budget: int) -
     return list(map(min, rewards, _pay_shares(shares, sum(shares), budget)))
 
 
-def _get_tier(update: PayInput) -> int:
-    """Return 0 for pending pay, 1 for a vetted key's claim, 3 for a suspect claim, and else 2."""
+def _get_tier(update: PayInput) -> Tier:
     if update.deferral_reason is None:
-        return 0
+        return Tier.PENDING
     if update.standing.is_vetted:
-        return 1
-    return 3 if update.deferral_reason.is_failed_test else 2
+        return Tier.VETTED
+    return Tier.SUSPECT if update.deferral_reason.is_failed_test else Tier.UNTESTED
 
 
 def compute_worker_rewards(
@@ -100,29 +135,28 @@ def compute_worker_rewards(
 
     An update shares the budget with those of its own and of lower tiers. So claims lower no pending
     pay, and failing a test never raises a rate. Later rounds pay for the claims that are released.
+    If `total_budget` leaves too little for that, all rewards fall by the same factor.
     """
     parameters, credits = opening.parameters, compute_paid_credits(opening, updates)
     reward = compute_reward_pools(parameters, parameters.round_reward)[0]
-    budget = compute_reward_pools(parameters, opening.reward_budget)[0]
-    tiers, totals = list(map(_get_tier, updates)), [0, 0, 0, 0]
+    budget, validator_budget = compute_reward_pools(parameters, opening.reward_budget)
+    tiers, totals = list(map(_get_tier, updates)), [0] * len(Tier)
     for tier, credit in zip(tiers, credits, strict=True):
         totals[tier] += credit
     divisors = [max(1, total) for total in itertools.accumulate(totals)]
-    rewards, full_amounts = (
-        WorkerRewards([], [], []),
-        _pay_shares(credits, rules.full_reward_credit, reward),
-    )
-    for update, tier, credit, full_amount in zip(
-        updates, tiers, credits, full_amounts, strict=True
-    ):
-        amount, is_pending = (
-            min(full_amount, budget * credit // divisors[tier]),
-            not update.deferral_reason,
-        )
-        rewards.pending.append(amount if is_pending else 0)
-        rewards.undiluted.append(full_amount if is_pending else 0)
-        rewards.deferred.append(0 if is_pending else amount)
-    return rewards
+    full_amounts = _pay_shares(credits, rules.full_reward_credit, reward)
+    amounts = [
+        min(full_amount, budget * credit // divisors[tier])
+        for tier, credit, full_amount in zip(tiers, credits, full_amounts, strict=True)
+    ]
+    rewards = WorkerRewards(tiers, full_amounts, amounts, amounts, budget, None)
+    if opening.remaining_budget is None:
+        return rewards
+    max_amount = opening.remaining_budget - validator_budget
+    total = sum(item for tier, item in zip(tiers, amounts, strict=True) if tier < Tier.SUSPECT)
+    if total <= max_amount:
+        return rewards
+    return rewards._replace(amounts=_pay_shares(amounts, total, max_amount), max_amount=max_amount)
 
 
 def compute_validator_rewards(

@@ -26,9 +26,9 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
     # By key: pending amounts that the operator had paid out before a restore lost their audits.
     prepaid_amounts: dict[str, int] = {}
 
-    def add_round(self, parameters: Parameters, header: RoundHeader) -> None:
-        """Account for the training in a final round."""
-        payout = header.worker_reward + header.validator_reward
+    def add_round(self, parameters: Parameters, header: RoundHeader, claim_refund: int = 0) -> None:
+        """Account for the training in a final round, which refunds `claim_refund` to claims."""
+        payout = header.worker_reward + header.validator_reward + claim_refund
         self.unspent_amount += parameters.round_reward - payout - header.released_amount
         if header.evaluation_loss is not None:
             self.loss = header.evaluation_loss
@@ -73,17 +73,23 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
             if (amount := amount - transfer.vested - transfer.forfeited) > 0:
                 self.prepaid_amounts[transfer.key] = amount
 
-    def limit_to_budget(self, parameters: Parameters, amount: int) -> int:
-        """Return the part of `amount` that `total_budget` can still pay."""
+    def compute_unspent_budget(self, parameters: Parameters) -> int | None:
+        """Return what `total_budget` can still pay, or None if there is none."""
         budget = parameters.total_budget
-        return max(0, min(amount, budget - self.spent_amount)) if budget else amount
+        return max(0, budget - self.spent_amount) if budget else None
+
+    def compute_uncommitted_budget(self, parameters: Parameters) -> int | None:
+        """Return the unspent budget without the room that it keeps for refunds and claims."""
+        if (amount := self.compute_unspent_budget(parameters)) is None:
+            return None
+        return max(0, amount - self.reserved_amount - self.claimed_amount)
 
     def compute_reward_budget(self, parameters: Parameters) -> int:
         """Return the most that the next round may pay. Up to half goes to released pay."""
         reward = parameters.round_reward
         reward -= min(max(0, -self.unspent_amount), reward // 2)
-        kept_amount = self.reserved_amount + self.claimed_amount
-        return max(0, self.limit_to_budget(parameters, kept_amount + reward) - kept_amount)
+        max_amount = self.compute_uncommitted_budget(parameters)
+        return reward if max_amount is None else min(reward, max_amount)
 
     def get_stop_reason(self, parameters: Parameters) -> str | None:
         """Return why the next round must not train, with the remedy, if it must not."""

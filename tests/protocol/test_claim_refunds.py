@@ -1,0 +1,176 @@
+"""An honest claim is paid, in the end, what it would have been paid without the false updates."""
+
+import pytest
+from msgspec.structs import replace
+
+from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
+from devtools.simulation import histories, world
+from hearthline.protocol import entries
+from hearthline.protocol.committees.records import AuditTarget
+from hearthline.protocol.ledger.claim_periods import RoundShares, Share, Tier
+from hearthline.protocol.ledger.refunds import RefundLedger
+from hearthline.protocol.ledger.transfers import Transfer, TransferReason
+from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.pool_state import decode_state
+from hearthline.protocol.shards import Shard
+from hearthline.protocol.training.procedure import TrainingConfig
+from tests.protocol.test_deferred_pay import (
+    DIVERGED_COPY,
+    DIVERGED_WORK,
+    check_money,
+    release_pay_beside_untested_copies,
+    sum_earned,
+)
+from tests.protocol.test_evidence import change_value
+from tests.support.operations import sign_record
+from tests.support.simulation import create_pool
+
+KEYS, SYBILS = world.build_keys("worker", 8), world.build_keys("sybil", 16)
+TRAINING = TrainingConfig(shard_sequence_count=8192)  # so that a round replays no update in time
+
+
+def run_mixed_round(sybil_work, vetted_keys=(), **overrides):
+    """Run a round in which half of `KEYS` fail a test, beside `SYBILS`; it pays for 4 keys."""
+    defaults = {"full_reward_worker_count": 4, "round_reward": 10**6, "training": TRAINING}
+    study = PayStudy(create_pool(8, plateau_rounds=0, **defaults | overrides))
+    study.pool.vet_workers(vetted_keys)
+    works = dict.fromkeys(KEYS, HONEST_WORK) | dict.fromkeys(KEYS[:4], DIVERGED_WORK)
+    study.run_round(works | dict.fromkeys(SYBILS, sybil_work))
+    pool = study.pool
+    state = decode_state(pool.machine.get_checkpoint())
+    assert state == pool.machine.pool
+    pool.machine = StateMachine(pool.genesis_json, pool.secret, state)
+    return study
+
+
+def finish_audits(study):
+    study.run_remaining_audits()
+    check_money(study)
+    assert not study.pool.machine.pool.vesting.refunds.claim_periods
+    assert not study.sum_vested(SYBILS)
+    return [study.vested_amounts[key] for key in KEYS]
+
+
+def test_untested_copies_do_not_dilute_the_claims_of_honest_newcomers():
+    expected = release_pay_beside_untested_copies(0, HONEST_WORK, is_vetted=False)
+    assert release_pay_beside_untested_copies(60, HONEST_WORK, is_vetted=False) >= 0.99 * expected
+
+
+@pytest.mark.parametrize(
+    ("sybil_work", "vetted_keys"),
+    [(DIVERGED_COPY, ()), (FALSE_WORK, KEYS), (DIVERGED_COPY, (*KEYS, *SYBILS))],
+    ids=["suspect", "pending", "vetted"],
+)
+def test_false_updates_neither_lower_nor_raise_a_claim(sybil_work, vetted_keys):
+    study, expected = run_mixed_round(sybil_work, vetted_keys), 9 * 10**5 // len(KEYS)
+    assert study.records[0].header.deferred_count >= 4
+    assert all(sum_earned(study.records)[key] < 0.4 * expected for key in KEYS[:4])
+    assert finish_audits(study)[:4] == pytest.approx([expected] * 4, abs=10)
+
+
+def test_total_budget_covers_the_claims_of_a_last_round_with_more_work_than_reward():
+    keys, training = world.build_keys("worker", 30), TrainingConfig(shard_sequence_count=2048)
+    options = {"round_reward": 10**6, "total_budget": 12 * 10**5, "full_reward_worker_count": 10}
+    study = PayStudy(create_pool(8, training=training, **options))
+    study.pool.vet_workers(keys)
+    works = dict.fromkeys(keys, HONEST_WORK) | dict.fromkeys(keys[:15], Work(divergence_ratio=4.2))
+    updates = study.run_round(works).body.updates
+    study.run_remaining_audits()
+    assert study.sum_vested(keys) == sum(item.reward + item.deferred_reward for item in updates)
+    assert study.sum_vested(keys) == pytest.approx(11 * 10**5, abs=len(keys))
+    check_money(study)
+
+
+def test_false_claims_take_no_pay_of_the_last_round():
+    options = {"vetted_keys": (*KEYS, *SYBILS), "total_budget": 14 * 10**5, "validator_percent": 0}
+    study = run_mixed_round(DIVERGED_COPY, **options)
+    expected = [amount * 14 // 15 for amount in [125_000] * 4 + [250_000] * 4]  # without Sybils
+    assert sum_earned(study.records)[KEYS[-1]] < 0.9 * expected[-1]
+    while study.pool.machine.pool.vesting.needs_audits:
+        assert study.pool.machine.pool.get_stop_reason()
+        study.run_round({})
+    assert finish_audits(study) == pytest.approx(expected, abs=10)
+
+
+def test_waiver_vests_no_refund_of_an_unaudited_claim():
+    study = run_mixed_round(DIVERGED_COPY)
+    pool = study.pool
+    pool.propose_entry(entries.SetParameters(replace(pool.machine.parameters, last_waived_round=1)))
+    pool.offline = set(pool.validator_keys)
+    assert finish_audits(study)[:4] == [0] * 4
+
+
+def test_refund_that_a_lost_round_has_paid_is_not_paid_again():
+    expected = finish_audits(run_mixed_round(DIVERGED_COPY))
+    study = run_mixed_round(DIVERGED_COPY)
+    machine, claim = study.pool.machine, sum_earned(study.records)[KEYS[0]]
+    paid_amounts = {KEYS[0]: expected[0], KEYS[1]: claim, KEYS[2]: claim + 1000}
+    study.pool.propose_entry(entries.SkipRounds(machine.pool.next_round_number + 2))
+    machine.pool.vesting.add_lost_payments(paid_amounts)
+    amounts = finish_audits(study)
+    assert [x + paid_amounts.get(key, 0) for key, x in zip(KEYS, amounts, strict=True)] == expected
+
+
+@pytest.mark.parametrize(("vested_amount", "expected"), [(0, 50), (25, 16), (50, 0)])
+def test_share_that_has_vested_is_not_refunded_when_its_key_fails(vested_amount, expected):
+    ledger, sample = RefundLedger(), AuditTarget(1, Shard(KEYS[0], "", 1), b"")
+    shares = [(Tier.UNTESTED, key, Share(100, 50, 50, sample)) for key in KEYS[:2]]
+    ledger.add_shares(1, RoundShares(100, None, shares), [0, 0])
+    vesting = Transfer(KEYS[1], vested_amount, 0, TransferReason.AUDIT_PASSED, 1)
+    ledger.update_shares([vesting, Transfer(KEYS[1], 0, 0, TransferReason.AUDIT_FAILED, 2)], ())
+    assert ledger.sum_credible_refunds(set()) == expected
+
+
+@pytest.fixture(scope="module")
+def flooded_study():
+    """Sybils' claims expire, since proven keys need all audits."""
+    options = {"slot_retention_rounds": 1, "replays_per_validator": 2, "total_budget": 10**8}
+    study = run_mixed_round(DIVERGED_COPY, **options | {"full_reward_worker_count": 8})
+    works = dict.fromkeys(KEYS, HONEST_WORK)
+    for _ in range(3):
+        study.run_round(works)
+    finish_audits(study)
+    return study
+
+
+def test_expired_claims_are_refunded_to_the_others(flooded_study):
+    records = flooded_study.records
+    assert {key for item in records for key in item.body.refund_inputs.expired_keys} == {*SYBILS}
+    rewards = {item.commit.key: item.reward for item in records[0].body.updates}
+    claim, total = sum_earned(records[:1])[KEYS[0]], sum_earned(records)[KEYS[0]]
+    refund = flooded_study.vested_amounts[KEYS[0]] - total
+    assert claim < claim + refund == pytest.approx(rewards[KEYS[-1]], abs=10)
+
+
+def forge_record(study, is_selected, path, change):
+    """Return the problems after a change of the first record whose `RefundInputs` are selected."""
+    pool, records = study.pool, study.records
+    index = next(i for i, item in enumerate(records) if is_selected(item.body.refund_inputs))
+    record = change_value(records[index], f"body.{path}", change)
+    record = sign_record(record, pool.secret, pool.machine.pool_id)
+    return " ".join(histories.list_problems(pool.genesis_json, [*records[:index], record]))
+
+
+def raise_refunds(transfers):
+    return [replace(item, refunded=item.refunded + bool(item.refunded)) for item in transfers]
+
+
+@pytest.mark.parametrize(
+    ("field", "path", "change", "expected"),
+    [
+        ("claim_amount", "refund_inputs.claim_amount", lambda x: x - 1, "claim_amount"),
+        ("claim_amount", "refund_inputs.claim_period_indexes", lambda _: (7,), "repriced periods"),
+        ("claim_amount", "transfers", raise_refunds, "differs by 1"),
+        (None, "refund_inputs.claim_period_indexes", lambda _: (0,), "repriced periods"),
+        (None, "refund_inputs.expired_keys", lambda _: (SYBILS[0],), "can expire"),
+        ("expired_keys", "refund_inputs.expired_keys", lambda x: (*x, KEYS[0]), "can expire"),
+        (None, "opening.remaining_budget", lambda x: x - 1, "remaining_budget"),
+        (None, "opening.remaining_budget", lambda x: x + 1, "remaining_budget"),
+        (None, "opening.remaining_budget", lambda _: None, "remaining_budget"),
+    ],
+)
+def test_verify_rejects_a_forged_refund_input(flooded_study, field, path, change, expected):
+    def is_selected(inputs):
+        return field is None or getattr(inputs, field)
+
+    assert expected in forge_record(flooded_study, is_selected, path, change)
