@@ -25,6 +25,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [A coordinator with a slow uplink](slow-coordinators.md)
 - [Reads across a cut between sites](site-cuts.md)
 - [A storage node with a slow disk](slow-disks.md)
+- [A reveal whose receiver fails](orphaned-reveals.md)
 
 ## Protocol version 3
 

@@ -117,6 +117,18 @@ async def test_worker_leaves_a_home_that_is_cut_off_from_the_coordinators(stack,
     assert (await home.get_status(after_version=1)).version == 2
 
 
+async def test_poll_at_a_silent_home_moves_to_another_site(stack, monkeypatch):
+    monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 1)
+    urls = [await start_node(stack, ScriptedCoordinator(1), 600)]
+    urls += [await start_node(stack, ScriptedCoordinator(version)) for version in (2, 3)]
+    nodes = [
+        StorageNode(str(index), urls[min(index, 2)], site="ab"[index > 1]) for index in range(9)
+    ]
+    home = await create_home(stack, nodes)
+    home._nodes = nodes
+    assert (await home.get_status(after_version=1)).version == 3
+
+
 async def test_poll_stays_open_at_its_home_during_an_outage(stack, monkeypatch):
     monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 60)
     monkeypatch.setattr(home_module, "PUBLICATION_WAIT_MS", 1)

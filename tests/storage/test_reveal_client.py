@@ -28,7 +28,13 @@ def short_interval(monkeypatch):
 
 
 async def upload_to_two_nodes(
-    get_state, has_receipt, send_by_s=-math.inf, deadline_s=math.inf, names="ab", busy_names=""
+    get_state,
+    has_receipt,
+    send_by_s=-math.inf,
+    deadline_s=math.inf,
+    names="ab",
+    busy_names="",
+    remote_names="",
 ):
     """Upload `REVEAL` to the nodes `names`, and return those that got a request, in order.
 
@@ -56,7 +62,10 @@ async def upload_to_two_nodes(
     application.router.add_put("/{name}/v1/reveals", receive_reveal)
     application.router.add_get("/{name}/v1/reveals/{round_number}/{worker}", answer_probe)
     async with service.serve_application(application, "127.0.0.1:0") as port, asyncio.timeout(30):
-        nodes = [StorageNode(name, f"http://127.0.0.1:{port}/{name}") for name in names]
+        nodes = [
+            StorageNode(name, f"http://127.0.0.1:{port}/{name}", site=str(name in remote_names))
+            for name in names
+        ]
         async with StorageClient(nodes) as client:
             times_s = (time.monotonic() + send_by_s, time.monotonic() + deadline_s)
             upload = RevealUpload(client, REVEAL, bytes(SIZE), names, *times_s)
@@ -117,6 +126,13 @@ async def test_client_skips_further_silent_nodes_after_the_second():
         names="abcde",
     )
     assert names == ["a", "b", "e"]
+
+
+async def test_client_leaves_the_site_of_a_silent_node():
+    names = await upload_to_two_nodes(
+        lambda *_: None, lambda name, *_: name == "c", names="abc", remote_names="c"
+    )
+    assert names == ["a", "c"]
 
 
 async def test_busy_node_takes_a_reveal_that_has_no_receipt_by_send_by():

@@ -35,6 +35,7 @@ MAX_FORWARDED_ITEMS_SIZE = 2**18
 
 # All workers reserve at once. Leaving a home that is only busy would add to every node's load.
 _QUEUE_DELAY_SHARE = 0.25
+_EARLY_POLL_SCALE = 0.25  # of `PUBLICATION_WAIT_MS`
 
 _PublicationResponse = PublicationResponse[Signed[Publication] | None, WorkerResult | None]
 _PUBLICATION_DECODER = Decoder(_PublicationResponse)
@@ -127,7 +128,7 @@ class HomeClient(HomeTransport):
     ) -> bytes:
         """Return the round's unverified mean, packed or not. Refused if no node has one."""
         while True:
-            path, wait_ms = f"/v1/means/{round_number}?may_pack=1", self._choose_wait_ms()
+            path, wait_ms = f"/v1/means/{round_number}?may_pack=1", self._choose_final_wait_ms()
             if data := await self.send_request(
                 path, bytes, wait_ms=wait_ms, has_fallback=True, body_started=body_started
             ):
@@ -140,7 +141,7 @@ class HomeClient(HomeTransport):
         with contextlib.suppress(RefusedError):  # every node has failed
             while response.publication is None:
                 response = await self._fetch_publication(
-                    query, self._choose_wait_ms(), has_fallback=True
+                    query, self._choose_final_wait_ms(), has_fallback=True
                 )
         # A home has no result of an earlier or a skipped round.
         if response.publication is None or (worker := response.worker) is None:
@@ -192,6 +193,12 @@ class HomeClient(HomeTransport):
         deadline_ms = self.latest_status.commit_deadline_ms if self.latest_status else 0
         delay_s = max(0, deadline_ms - self.get_pool_time_ms()) / 1000 * _QUEUE_DELAY_SHARE
         return min(delay_s, ABANDON_TIMEOUT_S)
+
+    def _choose_final_wait_ms(self) -> int:
+        """A poll from before the reveal deadline ends soon after it, which shows a silent home."""
+        deadline_ms = self.latest_status.reveal_deadline_ms if self.latest_status else 0
+        is_early = self.get_pool_time_ms() < deadline_ms
+        return self._choose_wait_ms(_EARLY_POLL_SCALE if is_early else 1.0)
 
     def _choose_wait_ms(self, timeout_scale: float = 1.0) -> int:
         if (status := self.latest_status) is None:

@@ -155,6 +155,9 @@ class HomeTransport:
             self._nodes.sort(key=node.__eq__)
             if not has_timed_out:
                 await asyncio.sleep(compute_backoff_s(failure_count))
+            elif wait_ms and not timeout_count:  # the whole site may be silent
+                remote_nodes = (item for item in self.list_nodes() if item.site != node.site)
+                self._nodes.sort(key=next(remote_nodes, self._nodes[0]).__ne__)
             timeout_count, failure_count = timeout_count + has_timed_out, failure_count + 1
             if failure_count % len(self._nodes) == 0:
                 if has_fallback:

@@ -68,6 +68,7 @@ class _Transfer:
     start_s: float = field(default_factory=lambda: time.monotonic())
     sent_size: int = 0  # passed to the socket
     probed_size: int = 0  # at the last probe
+    is_silent: bool = False  # the node failed the last probe
     is_complete: bool = False  # the node answered the last probe, and had all bytes
     lacks_log: bool = False  # at the last probe, unlike the next node
 
@@ -113,7 +114,7 @@ class RevealUpload:
     async def obtain_receipt(self) -> Signed[Receipt]:
         """Return the receipt, or raise a refusal that is not retryable."""
         self._start_transfer()
-        monitor = asyncio.create_task(self._wait_for_fault())
+        monitor = asyncio.create_task(self._wait_for_first_fault())
         try:
             while True:
                 await asyncio.wait([monitor, *self._transfers], return_when=asyncio.FIRST_COMPLETED)
@@ -179,6 +180,17 @@ class RevealUpload:
             self._record_event(name, type(error).__name__)
         return None
 
+    async def _wait_for_first_fault(self) -> None:
+        """Wait for a fault. After silence, the next node is of another site: all may be silent."""
+        (transfer,) = self._transfers.values()
+        await self._wait_for_fault()
+        if transfer.is_silent:
+            sites = self._transport.placement.sites
+            site = sites.get(transfer.name)
+            remote_names = (name for name in self._names if sites.get(name) != site)
+            self._names.remove(name := next(remote_names, self._names[0]))
+            self._names.appendleft(name)
+
     async def _wait_for_replacement(self) -> None:
         """Wait for a further fault, and then for a node that answers, which becomes the next."""
 
@@ -240,6 +252,7 @@ class RevealUpload:
     async def _estimate_end_s(self, transfer: _Transfer) -> float:
         """Return when the node will have the last byte, or infinity if it cannot be relied on."""
         state = await self._probe_node(transfer.name)
+        transfer.is_silent = state is None
         transfer.is_complete = bool(
             state and state.is_connected and state.offset == len(self._data)
         )

@@ -121,7 +121,7 @@ class Disk:
 
     def start_speed_probe(self) -> Future[None]:
         """Write a file to the device and read it back, in the background."""
-        path = self._partial_directory / str(next(self._file_numbers))
+        path = self._partial_directory / f"probe-{next(self._file_numbers)}"
         return self._sync_executor.submit(_write_and_read, path, _SPEED_PROBE_SIZE)
 
     async def monitor_health(self) -> None:

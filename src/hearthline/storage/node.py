@@ -51,12 +51,13 @@ from hearthline.storage.log_archive import LogArchiveService
 from hearthline.storage.log_bucket import LogBucket
 from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
+from hearthline.storage.orphans import UNLOGGED_PATH, OrphanMonitor
 from hearthline.storage.probes import ProbeReceiver
 from hearthline.storage.reachability import ReachabilityMonitor
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
-from hearthline.storage.replication import Replicator
+from hearthline.storage.replication import Replicator, StampedReveal
 from hearthline.storage.restore import RestoreLimit, UpdateLocator, find_recorded_blob
 from hearthline.storage.reveals import RevealReceiver
 from hearthline.storage.round_file import RoundFile
@@ -82,6 +83,8 @@ class _BlobQuery(msgspec.Struct, frozen=True):
     copyset: Copyset = ""
     is_synced: bool = True
     worker: PublicKey | None = None
+    receiver: str | None = None  # of a reveal that is not logged yet
+    arrival_ms: Count = 0  # at `receiver`
 
     @property
     def location(self) -> Location:
@@ -120,6 +123,7 @@ class StorageServer:
         self._replicator = replicator = Replicator(context, transfers)
         self._relay = relay = BlobRelay(context)
         self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress)
+        self._orphans = OrphanMonitor(context, self._heartbeats, self._reveals.adopt_reveal)
         self._sender = BlobSender(context, transfers, relay, bucket)
         self._means = MeanSender(context, relay, self._sender)
         self._warmer = ConnectionWarmer(context, replicator, self._sender)
@@ -156,6 +160,7 @@ class StorageServer:
                 web.put("/internal/v1/files/{digest}", self._put_public_file),
                 web.put("/internal/v1/replicas/{digest}", self._put_replica),
                 web.post("/internal/v1/replicas/{digest}", self._retain_replica),
+                web.get(UNLOGGED_PATH, self._list_unlogged_reveals),
                 web.get("/internal/v1/copysets/{digest}", self._get_copyset),
                 web.post("/internal/v1/inventory", self._compare_inventory),
                 web.put(PEER_WARMUP_PATH, self._put_warmup),
@@ -364,9 +369,18 @@ class StorageServer:
         query = service.read_parameters(request, _BlobQuery)
         blob = BlobRef(query.digest, request.content_length or 0)
         await self._replicator.receive_blob(request, blob, query.location, query.is_synced)
+        if query.receiver is not None:
+            message = _read_header_message(request, Signed[Reveal])
+            self._orphans.record_copy(StampedReveal(message, query.receiver, query.arrival_ms))
         if query.is_synced:
             await self._context.store.sync_blob(blob.digest)
         return service.encode_response(None)
+
+    async def _list_unlogged_reveals(self, request: web.Request) -> web.Response:
+        self._require_peer(request)
+        if not self._heartbeats.is_connected:
+            raise RefusedError(ErrorCode.UNAVAILABLE, "the node's heartbeats do not reach the log")
+        return service.encode_response(list(self._replicator.unlogged_reveals))
 
     async def _retain_replica(self, request: web.Request) -> web.Response:
         self._require_peer(request)

@@ -4,15 +4,18 @@ import asyncio
 import contextlib
 from collections.abc import AsyncGenerator
 from dataclasses import replace
+from typing import NamedTuple
+from urllib.parse import urlencode
 
 from aiohttp import web
 
 from hearthline.client.failover import FailoverOperation, FailoverPolicy, NodeRequest
 from hearthline.client.storage_transport import read_file
 from hearthline.protocol.arithmetic.tensors import Buffer
-from hearthline.protocol.crypto import Digest
+from hearthline.protocol.crypto import Digest, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.messages import Reveal
 from hearthline.protocol.records import Phase
 from hearthline.storage import timing
 from hearthline.storage.bodies import check_body_size
@@ -24,6 +27,19 @@ from hearthline.timing import LOG_TIMEOUT_S, STALL_TIMEOUT_S
 _ABANDON_STALL_COUNT = 20
 
 
+class StampedReveal(NamedTuple):
+    """A reveal whose last byte arrived at the node `receiver` by the pool time `arrival_ms`."""
+
+    message: Signed[Reveal]
+    receiver: str
+    arrival_ms: int
+
+    @property
+    def digest(self) -> Digest:
+        """The digest of the update."""
+        return self.message.body.digest
+
+
 class Replicator:
     """Both sides of a copy."""
 
@@ -31,6 +47,7 @@ class Replicator:
         self._context = context
         self._transfers = transfers
         self.incomplete_locations: set[Location] = set()  # where a live node missed its copy
+        self.unlogged_reveals: dict[Digest, StampedReveal] = {}  # each copy of one carries it
 
     def get_update_location(self, round_number: int) -> Location:
         """Return where the updates that this node receives in a round are kept."""
@@ -206,7 +223,11 @@ class Replicator:
                     attempt.record_progress(ingress.priority_s)
                     yield chunk
 
-        await peers.put_chunks(attempt, route, read_chunks(), blob.size, type(None))
+        message = None
+        if reveal := self.unlogged_reveals.get(blob.digest):
+            message = reveal.message
+            route += "&" + urlencode({"receiver": reveal.receiver, "arrival_ms": reveal.arrival_ms})
+        await peers.put_chunks(attempt, route, read_chunks(), blob.size, type(None), message)
 
 
 def _build_policy(stall_timeout_s: float, count: int, min_count: int) -> FailoverPolicy:

@@ -6,13 +6,14 @@ for a peer or for another upload. While the node has the bytes, only the seal di
 
 import asyncio
 import contextlib
+from collections.abc import AsyncIterator
 from functools import partial
 from typing import Any
 
 from aiohttp import web
 
 from hearthline.client.storage_reveals import UploadState
-from hearthline.client.storage_transport import CHUNK_SIZE
+from hearthline.client.storage_transport import CHUNK_SIZE, read_file
 from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.entries import RevealEntry
@@ -25,9 +26,9 @@ from hearthline.storage import timing
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext, RoundSeeds
 from hearthline.storage.heartbeat import HeartbeatLogger
-from hearthline.storage.ingress import Ingress, has_received_body
+from hearthline.storage.ingress import Chunk, Ingress, has_received_body
 from hearthline.storage.limits import ConcurrencyLimit
-from hearthline.storage.replication import Replicator
+from hearthline.storage.replication import Replicator, StampedReveal
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.unchecked import UncheckedLimit
 from hearthline.storage.upload import UpdateDescription, Upload
@@ -132,6 +133,30 @@ class RevealReceiver:
                 raise RefusedError.from_refusal(failure.result().refusal)
             return task.result()
 
+    async def adopt_reveal(self, reveal: StampedReveal) -> None:
+        """Treat the local copy of `reveal` as an upload with its stamp, unless it is logged."""
+
+        async def read_chunks() -> AsyncIterator[Chunk]:
+            async for data in read_file(context.store.get_whole_file(reveal.digest)):
+                yield Chunk(bytes(data), reveal.arrival_ms)
+
+        context = self._context
+        if await (precheck := context.start_task(self._check_reveal(reveal.message))):
+            return
+        upload = Upload(context, reveal.message)
+        with contextlib.ExitStack() as stack:
+            stack.callback(upload.file.discard)
+            await upload.receive_body(read_chunks(), 0, lambda size: asyncio.sleep(0))
+            if upload.key not in self._complete:
+                stack.pop_all()
+                if other := self._incomplete.get(upload.key):
+                    self._drop_upload(other, "the node has this reveal; retry for the result")
+                self._complete_upload(upload, precheck)
+            elif self._complete[upload.key][0].message.body == reveal.message.body:
+                with contextlib.suppress(KeyError):  # the round is sealed
+                    arrival_ms = self._arrivals_ms[upload.key]
+                    self._arrivals_ms[upload.key] = min(arrival_ms, reveal.arrival_ms)
+
     async def drop_sealed_uploads(self) -> None:
         """Drop incomplete uploads and stamps whenever their round is sealed, until cancelled."""
         while True:
@@ -188,10 +213,13 @@ class RevealReceiver:
                 self._drop_upload(upload, error.refusal.message)
             self._keep_for_resumption(upload, precheck)
             raise
+        self._complete_upload(self._incomplete.pop(upload.key), precheck)
+
+    def _complete_upload(self, upload: Upload, precheck: _Precheck) -> None:
         self._arrivals_ms[upload.key] = upload.arrival_ms
         upload.finish_stage("body")
         task = self._context.start_task(self._finish_upload(upload, precheck))
-        self._complete[upload.key] = (self._incomplete.pop(upload.key), task)
+        self._complete[upload.key] = (upload, task)
 
     def _open_upload(self, message: Signed[Reveal], offset: int) -> Upload:
         upload = self._incomplete.get((message.body.round_number, message.key))
@@ -228,6 +256,7 @@ class RevealReceiver:
 
     async def _finish_upload(self, upload: Upload, precheck: _Precheck) -> Signed[Receipt]:
         """Decide a complete `upload`, even if its sender disconnects."""
+        unlogged_reveals, digest = self._replicator.unlogged_reveals, upload.message.body.digest
         try:
             receipt = await precheck
             if receipt is None and await self._wait_until_timely(upload):
@@ -236,6 +265,8 @@ class RevealReceiver:
         finally:
             upload.file.discard()
             del self._complete[upload.key]
+            if (copied := unlogged_reveals.get(digest)) and copied.message is upload.message:
+                del unlogged_reveals[digest]
             self._arrivals_ms.pop(upload.key, None)
         if receipt is None:
             raise RefusedError(ErrorCode.UNAVAILABLE, "the round is sealed; retry for the result")
@@ -258,6 +289,8 @@ class RevealReceiver:
     async def _log_upload(self, upload: Upload) -> Signed[Receipt] | None:
         context, reveal = self._context, upload.message.body
         arrival_ms = self._arrivals_ms[upload.key]
+        stamped_reveal = StampedReveal(upload.message, context.name, arrival_ms)
+        self._replicator.unlogged_reveals[reveal.digest] = stamped_reveal
         location = self._replicator.get_update_location(reveal.round_number)
         seeds = await context.wait_for_seeds(reveal.round_number)
         blob = await context.store.add_file(upload.file, location)
