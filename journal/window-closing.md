@@ -63,14 +63,15 @@ was rejected: whoever can cause five could then void a round's rewards, and coul
 
 A node that a running log has missed may have been cut from the workers too, or not. It first assumed so, and late reveals counted. It now records
 when a worker reached it: bytes of a reveal, a question about an upload, or a poll for a result. Only over 3 s without the log and without a worker is an
-interruption. A node without workers asks random peers for their latest contact, since a small pool's workers reach few of its nodes.
+interruption. The answer of a peer in another site must follow, and it has that peer's latest contact, since a small pool's workers reach few of its nodes.
 
 | Option | Result |
 |---|---|
 | Any contact excuses the whole gap | Not built. After a real cut, a worker's retransmission can arrive seconds before the node's stream has reconnected. |
 | Workers carry a fresh signed time from the coordinators | Not built. It proves that a client is outside the cut, but a late worker simply carries none. |
 | A late reveal during the cut bars its key from the repeated window | Not built. Its sender waits until the cut has ended. |
-| **Each long silence counts, and reference workers end none** | They often share the storage nodes' network, so they prove nothing about the others. |
+| Each long silence counts, and any worker ends it | Built first. A worker on an isolated host or site then hides a real outage from all others. |
+| **The same, if a peer answers too, and reference workers end none** | Those often share the storage nodes' network. Other workers inside a cut around all storage still hide it. |
 
 Two pairs of histories give every server the same input, so no rule is right in both:
 

@@ -148,12 +148,11 @@ class WindowSimulation:
             self._nodes[node.name].action = "kill"
         if not node.is_running:
             return
-        planner = node.planner
-        if planner.needs_contact and len(self._list_peers(node)) >= min(2, len(self._nodes)):
-            planner.record_contact()
-        if planner.needs_worker_contact:
-            peer = self._rng.choice(self._list_peers(node))
-            planner.record_worker_contact(peer.planner.worker_contact_ms)
+        if node.planner.needs_peer_answer:
+            peers = [peer for peer in self._list_peers(node) if peer is not node]
+            if peers or len(self._nodes) == 1:
+                peer = self._rng.choice(peers or [node])
+                node.planner.record_peer_answer(peer.planner.worker_contact_ms)
         node.process_tick(self._now_ms)
 
     def _list_peers(self, node: SimulatedNode) -> list[SimulatedNode]:

@@ -112,6 +112,7 @@ def test_running_log_interrupts_a_node_only_while_no_worker_reaches_it(contacts_
     for contact_ms in contacts_ms:
         node.run_until(start_ms + contact_ms, has_contact=True)
         node.planner.record_worker_contact()
+        node.planner.record_peer_answer(0)
     node.run_until(start_ms + 12_000, has_contact=True)
     entries = [node.acknowledge_heartbeat()]
     end_ms = node.now_ms - start_ms
@@ -119,3 +120,25 @@ def test_running_log_interrupts_a_node_only_while_no_worker_reaches_it(contacts_
     intervals = merge_intervals(item for entry in entries for item in entry.interruptions)
     expected = [(start_ms + a, start_ms + (b or end_ms)) for a, b in expected_ms]
     assert intervals == expected
+
+
+@pytest.mark.parametrize(
+    ("has_worker", "has_peer", "has_peer_worker", "is_reported"),
+    [
+        pytest.param(True, True, False, False, id="worker-and-peer"),
+        pytest.param(False, True, True, False, id="worker-of-a-peer"),
+        pytest.param(True, False, False, True, id="worker-inside-the-cut"),
+        pytest.param(False, True, False, True, id="only-a-peer"),
+    ],
+)
+def test_worker_shows_that_a_node_is_reachable_only_if_a_peer_answers_too(
+    has_worker, has_peer, has_peer_worker, is_reported
+):
+    node = ScriptedNode(DEADLINE_MS - 5000, Phase.REVEAL, DEADLINE_MS)
+    while node.now_ms < DEADLINE_MS + 5000:
+        node.stall_process(100)
+        if has_worker:
+            node.planner.record_worker_contact()
+        if has_peer and node.planner.needs_peer_answer:
+            node.planner.record_peer_answer(node.now_ms * has_peer_worker)
+    assert is_deadline_affected(node) is is_reported

@@ -69,6 +69,8 @@ class HeartbeatPlanner:
         # Of complete reveals, by round and key, until they are logged or refused.
         self.reveal_arrivals_ms: dict[tuple[int, PublicKey], int] = {}
         self.commit_arrivals_ms: dict[Hashable, int] = {}  # likewise, by request
+        # The latest pool time at which a worker reached this node or a peer without the log.
+        self.worker_contact_ms = 0
         self._name = name
         self._stored_round_number = stored_round_number
         self._tick: Tick | None = None
@@ -78,41 +80,37 @@ class HeartbeatPlanner:
         self._operations: dict[Hashable, _Moment] = {}
         self._acknowledgement: _Acknowledgement | None = None
         self._interruptions: list[Interval] = []  # that no acknowledged heartbeat has reported
-        self._worker_ms = 0  # the latest pool time at which a worker reached it without the log
-        self._silences: list[Interval] = []  # long times without either, before that one
+        self._reachable_ms = 0  # the latest `worker_contact_ms` that a peer's answer followed
+        self._silences: list[Interval] = []  # long times without the log and workers, before that
         self._loss_count, self._acknowledged_loss_count = 1, 0  # a restart loses uploads
         self._sent_ms = -math.inf
         self._sent_closing: Hashable = None
 
     @property
-    def needs_contact(self) -> bool:
-        """Whether the node should ask its peers if it is still connected to a network."""
+    def needs_peer_answer(self) -> bool:
+        """Whether the node should ask a peer, to learn if it is still connected to a network."""
         if self._tick is None:
             return False
         silence_ms = self._now.idle_clock_ms - self._contact.idle_clock_ms
-        return silence_ms > compute_heartbeat_lag_ms(self._tick.parameters)
-
-    @property
-    def needs_worker_contact(self) -> bool:
-        """Whether the node should ask its peers if workers reach them."""
-        return self._is_log_missed(self._now.pool_ms, self._worker_ms)
-
-    @property
-    def worker_contact_ms(self) -> int:
-        """The latest pool time at which a worker reached this node or a peer without the log."""
-        return self._worker_ms
+        is_silent = silence_ms > compute_heartbeat_lag_ms(self._tick.parameters)
+        return is_silent or self._is_log_missed(self._now.pool_ms, self._reachable_ms)
 
     def record_contact(self) -> None:
         """Note that bytes from a worker or a peer have arrived."""
         self._has_contact = True
 
-    def record_worker_contact(self, time_ms: int | None = None) -> None:
-        """Note that a worker reaches this node now, or has reached a peer at `time_ms`."""
-        self._has_contact |= time_ms is None
-        time_ms = self._now.pool_ms if time_ms is None else min(time_ms, self._now.pool_ms)
-        if time_ms > self._worker_ms and self._is_log_missed(time_ms):
-            self._silences += self._list_silence(time_ms)
-            self._worker_ms = time_ms
+    def record_worker_contact(self) -> None:
+        """Like `record_contact`, for a worker that may be anywhere."""
+        self.record_contact()
+        self._note_worker(self._now.pool_ms)
+
+    def record_peer_answer(self, worker_contact_ms: int) -> None:
+        """Note the answer of a peer. Without one, the node's workers may be inside its own cut."""
+        self.record_contact()
+        self._note_worker(min(worker_contact_ms, self._now.pool_ms))
+        if self.worker_contact_ms > self._reachable_ms:
+            self._silences += self._list_silence(self.worker_contact_ms)
+            self._reachable_ms = self.worker_contact_ms
 
     def record_need_for_log(self) -> None:
         """Note that the node refuses reveals until the log answers."""
@@ -184,6 +182,10 @@ class HeartbeatPlanner:
             for start_ms, end_ms in silences:
                 self._add_interruption(start_ms + compute_heartbeat_lag_ms(parameters), end_ms)
 
+    def _note_worker(self, time_ms: int) -> None:
+        if self._is_log_missed(time_ms):
+            self.worker_contact_ms = max(self.worker_contact_ms, time_ms)
+
     def _is_log_missed(self, time_ms: int, since_ms: int = 0) -> bool:
         """Return whether the log was silent at `time_ms`, in a phase that only needs workers."""
         tick, acknowledgement = self._tick, self._acknowledgement
@@ -196,7 +198,7 @@ class HeartbeatPlanner:
         """Return the time until `end_ms` without the log and the workers, if that is long."""
         if not (self._tick and self._acknowledgement):
             return []
-        start_ms = max(self._acknowledgement.pool_ms, self._worker_ms)
+        start_ms = max(self._acknowledgement.pool_ms, self._reachable_ms)
         return [(start_ms, end_ms)] * (end_ms - start_ms > self._tick.parameters.storage_timeout_ms)
 
     def _advance_clock(self, tick: Tick) -> None:

@@ -210,7 +210,6 @@ class StorageServer:
                 self._ingress.advance_read_time,
                 reachability.probe_own_url,
                 reachability.probe_network,
-                reachability.collect_worker_contacts,
                 self._reveals.drop_sealed_uploads,
                 self._relay.cache_round_blobs,
                 self._warmer.warm_peers,

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import random
 from collections.abc import Collection
 from pathlib import Path
 
@@ -41,36 +40,44 @@ async def probe_write_quorum(context: NodeContext) -> None:
             while not probe.done() and context.status.down_storage_nodes == down_names:
                 await asyncio.wait([probe], timeout=CHECK_INTERVAL_S)
             if probe.done():
-                return probe.result()
+                probe.result()
+                return
         finally:
             cancel_task(probe)
 
 
-async def probe_remote_peer(context: NodeContext) -> None:
-    """Refuse unless another live host answers: one of another site, if there is any."""
+async def probe_remote_peer(context: NodeContext) -> int:
+    """Return the `worker_contact_ms` of another live host: of another site, if there is any."""
     sites, down_names = context.peers.placement.sites, set(context.status.down_storage_nodes)
     near_names = {name for name, site in sites.items() if site == sites.get(context.name)}
     has_remote_peer = bool(sites.keys() - near_names - down_names)
-    await _probe_peers(context, down_names | near_names if has_remote_peer else down_names, 1)
+    excluded_names = down_names | near_names if has_remote_peer else down_names
+    return max(await _probe_peers(context, excluded_names, 1), default=0)
 
 
-async def _probe_peers(context: NodeContext, excluded_names: Collection[str], count: int) -> None:
+async def _probe_peers(
+    context: NodeContext, excluded_names: Collection[str], count: int
+) -> list[int]:
+    """Return the `worker_contact_ms` of `count` hosts, or refuse."""
     peers = context.peers
     live_names = [name for name in peers.urls if name not in excluded_names]
     names = peers.placement.spread_nodes([context.name, *peers.sort_by_distance(live_names)])
     names = [name for name in names if name != context.name]
 
-    async def run_attempt(attempt: NodeRequest) -> None:
+    async def run_attempt(attempt: NodeRequest) -> int:
         try:
-            await peers.send_request(attempt.name, "GET", _PROBE_PATH, UploadState)
+            state = await peers.send_request(attempt.name, "GET", _PROBE_PATH, UploadState)
+            return state.worker_contact_ms
         except RefusedError as error:
             if error.code is ErrorCode.UNAVAILABLE:  # any other refusal shows a working link
                 raise
+            return 0
 
     if count := min(count, len(names)):
         policy = FailoverPolicy(STALL_TIMEOUT_S, required_count=count, is_urgent=True)
         operation = FailoverOperation(names, run_attempt, policy, peers.health)
-        await operation.collect_results(f"answers of {count} other storage hosts")
+        return await operation.collect_results(f"answers of {count} other storage hosts")
+    return []
 
 
 class ReachabilityMonitor:
@@ -116,25 +123,10 @@ class ReachabilityMonitor:
         planner = self._heartbeats.planner
         while True:
             await asyncio.sleep(POLL_INTERVAL_S)
-            if planner.needs_contact and self._context.is_member:
+            if planner.needs_peer_answer and self._context.is_member:
                 with contextlib.suppress(RefusedError, TimeoutError):
-                    await asyncio.wait_for(probe_remote_peer(self._context), RESEND_TIMEOUT_S)
-                    planner.record_contact()
-
-    async def collect_worker_contacts(self) -> None:
-        """While the log and the workers are silent, ask peers about theirs, until cancelled."""
-        context, planner = self._context, self._heartbeats.planner
-        while True:
-            await asyncio.sleep(POLL_INTERVAL_S)
-            if planner.needs_worker_contact and (
-                names := context.peers.urls.keys() - {context.name}
-            ):
-                with contextlib.suppress(*REQUEST_ERRORS):
-                    async with asyncio.timeout(STALL_TIMEOUT_S):
-                        state = await context.peers.send_request(
-                            random.choice(list(names)), "GET", _PROBE_PATH, UploadState
-                        )
-                    planner.record_worker_contact(state.worker_contact_ms)
+                    probe = probe_remote_peer(self._context)
+                    planner.record_peer_answer(await asyncio.wait_for(probe, RESEND_TIMEOUT_S))
 
     async def _is_reachable(self, timeout_ms: int) -> bool:
         with contextlib.suppress(TimeoutError):
