@@ -1,6 +1,9 @@
 """Alerts about starting and dead validators, and the loss that their heartbeats carry."""
 
 import asyncio
+import json
+import subprocess
+import sys
 
 import pytest
 from msgspec.structs import replace
@@ -12,9 +15,9 @@ from tests.support.refusals import get_refusal_code
 from tests.support.synthetic_pool import derive_key
 
 
-async def send_heartbeat(cluster, key, is_starting=False, loss=None, name="coordinator-0"):
+async def send_heartbeat(cluster, key, is_starting=False, loss=None, name="coordinator-0", site=""):
     client = cluster.create_client(name)
-    body = ValidatorHeartbeat((await client.get_status()).now_ms, is_starting, loss)
+    body = ValidatorHeartbeat((await client.get_status()).now_ms, is_starting, loss, site)
     await client.submit_heartbeat(sign_message(key, cluster.pool.pool_id, body))
 
 
@@ -45,6 +48,25 @@ async def test_validator_that_tells_any_coordinator_is_starting_or_ready(replica
             await send_heartbeat(cluster, starting, is_starting=True, name="coordinator-1")
             await send_heartbeat(cluster, ready, name="coordinator-2")
             text = await fetch_alert_text(cluster)
+
+
+async def test_status_warns_of_a_site_with_half_of_the_validators(cluster):
+    for key in cluster.validator_keys[:2]:
+        await send_heartbeat(cluster, key, site="north")
+    expected = "Losing site 'north' would stop the pool: it has 2 of 4 validators"
+    async with asyncio.timeout(120):
+        while f"warning: {expected}" not in await fetch_alert_text(cluster):
+            await asyncio.sleep(0.1)
+    command = [
+        sys.executable,
+        "-m",
+        "hearthline",
+        "status",
+        cluster.urls["coordinator-0"],
+        "--json",
+    ]
+    state = json.loads(await asyncio.to_thread(subprocess.check_output, command))
+    assert any(warning.startswith(expected) for warning in state["warnings"])
 
 
 async def test_only_a_staked_key_can_send_its_heartbeat(cluster):

@@ -185,3 +185,11 @@ def test_worker_cores_follow_the_model_the_shard_and_the_window():
     assert count_cores(shard_size=128) == pytest.approx(count_cores() / 2)
     assert count_cores(window_ms=840_000) == pytest.approx(count_cores() / 2)
     assert count_cores(billions=0.001) == 1
+
+
+def test_plan_warns_of_two_sites_and_of_half_of_the_validators_in_one():
+    assert invoke_json("plan")["warnings"] == []
+    first, second = invoke_json("plan", "--sites=2")["warnings"]
+    assert "coordinators" in first and "200 of 400 validators" in second
+    (warning,) = invoke_json("plan", "--site-validators=100", "--site-validators=200")["warnings"]
+    assert warning.startswith("Losing site '2' would stop the pool: it has 200 of 400 validators")

@@ -78,6 +78,7 @@ def start_validator(
     cache_directory: CacheDirectoryOption = None,
     device: DeviceOption = "cpu",
     threads: Annotated[int, typer.Option(min=1, help="CPU threads for model passes.")] = 1,
+    site: Annotated[str, typer.Option(help="Its data center, as named in pool.toml.")] = "",
     pool_id: PoolIdOption = None,
     listen: ListenOption = None,
     as_json: JsonLogsOption = False,
@@ -86,6 +87,12 @@ def start_validator(
     urls = split_urls(url)
     pool_id = parse_pool_id(pool_id)
 
+    from hearthline.client.wire import MAX_SITE_LENGTH
+
+    if len(site) > MAX_SITE_LENGTH:
+        raise typer.BadParameter(
+            f"expected at most {MAX_SITE_LENGTH} characters", param_hint="--site"
+        )
     _configure_logging("validator", as_json)
     _logger.info("loading PyTorch")
 
@@ -101,6 +108,7 @@ def start_validator(
             device=device,
             thread_count=threads,
             listen=listen,
+            site=site,
         )
     )
 

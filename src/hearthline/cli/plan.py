@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from rich.filesize import decimal
 
 from hearthline.cli.options import JsonOption
-from hearthline.cli.output import print_fields, print_json, print_table
+from hearthline.cli.output import print_fields, print_json, print_note, print_table
 from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:
@@ -25,6 +25,15 @@ def plan_deployment(
     silent: Annotated[float, typer.Option(min=0, max=1, help="Share of silent validators.")] = 0.05,
     storage_nodes: Annotated[
         int | None, typer.Option(min=1, help="Storage machines.  [default: as needed]")
+    ] = None,
+    sites: Annotated[int, typer.Option(min=1, help="Data centers that share each role.")] = 3,
+    site_validators: Annotated[
+        list[int] | None,
+        typer.Option(
+            min=0,
+            max=100_000,
+            help="Validators in a site; repeat it for further sites.  [default: even]",
+        ),
     ] = None,
     committee_size: Annotated[
         int | None, typer.Option(min=4, max=64, help="Seats per leaf, if not the default.")
@@ -82,6 +91,8 @@ def plan_deployment(
         validator_count=validators,
         update_size=round(update_mb * 1e6),
         storage_count=storage_nodes,
+        site_count=sites,
+        validator_site_counts=tuple(site_validators or ()),
         storage_core_count=storage_cores,
         storage_disk_bytes_per_s=storage_disk_mb_s * 10**6,
         storage_disk_size=round(storage_disk_tb * 1e12) if storage_disk_tb else None,
@@ -105,6 +116,8 @@ def plan_deployment(
         _print_machines(plan)
         expected_count = count_expected_workers(parameters, validators, fixed_names)
         _print_details(plan, parameters, expected_count)
+        for warning in plan.warnings:
+            print_note(f"warning: {warning}")
     if plan.exceeded_limits:
         lines = ["this deployment cannot carry the load:", *plan.exceeded_limits]
         raise HearthlineError("\n- ".join(lines))

@@ -155,6 +155,7 @@ async def _check_shards(client: "CoordinatorClient", header: "RoundHeader") -> l
 async def _fetch_state(client: "CoordinatorClient") -> _State:
     from hearthline.client.sessions import create_session
     from hearthline.local.health import check_health
+    from hearthline.protocol.site_risks import SITE_WARNING_PREFIX
 
     pool = await client.get_pool()
     async with create_session() as session:
@@ -165,7 +166,11 @@ async def _fetch_state(client: "CoordinatorClient") -> _State:
     headers = await client.get_headers(first_round_number, _EVALUATION_ROUND_COUNT + 1)
     opening = await client.get_worker_opening(status.round_number) if status.round_number else None
     alerts = await client.send_request("/v1/alerts", list[dict[str, str]])
-    errors = [alert["message"] for alert in alerts if alert["severity"] == "error"]
+    errors = [
+        alert["message"]
+        for alert in alerts
+        if alert["severity"] == "error" or alert["message"].startswith(SITE_WARNING_PREFIX)
+    ]
     return _State(
         pool,
         status,

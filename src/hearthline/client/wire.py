@@ -102,6 +102,9 @@ class ModelLoss(msgspec.Struct, frozen=True):
     loss: Count
 
 
+MAX_SITE_LENGTH = 64
+
+
 class ValidatorHeartbeat(Signable, frozen=True):
     """A validator's state at the pool time `time_ms`."""
 
@@ -109,6 +112,7 @@ class ValidatorHeartbeat(Signable, frozen=True):
     time_ms: Count
     is_starting: bool  # it has not yet passed its self-test
     loss: ModelLoss | None
+    site: Annotated[str, msgspec.Meta(max_length=MAX_SITE_LENGTH)] = ""  # as its owner declares
 
 
 class Evaluation(msgspec.Struct, frozen=True):

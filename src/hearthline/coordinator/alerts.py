@@ -5,6 +5,7 @@ import time
 from collections.abc import Container, Iterator
 from contextlib import suppress
 from typing import Literal
+from urllib.parse import urlsplit
 
 import msgspec
 
@@ -27,6 +28,7 @@ from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.records import Phase, Status
 from hearthline.protocol.scoring.explanations import describe_fallback
 from hearthline.protocol.scoring.rules import list_scoring_warnings
+from hearthline.protocol.site_risks import list_site_warnings
 from hearthline.timing import LOG_TIMEOUT_S
 
 ENDPOINTS = EndpointTable()
@@ -69,6 +71,7 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
         errors += list_errors(machine, status, states.starting)
         alerts = [Alert("error", text) for text in errors]
         alerts += [Alert("warning", text) for text in _list_warnings(machine, status)]
+        alerts += [Alert("warning", text) for text in _list_site_warnings(coordinator, states)]
         if text := await _describe_last_fallback(coordinator):
             alerts.append(Alert("warning", text))
         if keys := sorted(states.starting):
@@ -79,6 +82,21 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
     # Readers share one probe of the peers per second.
     return await coordinator.response_cache.get_value(
         ("alerts", int(time.monotonic())), encode_alerts
+    )
+
+
+def _list_site_warnings(coordinator: Coordinator, states: ValidatorStates) -> Iterator[str]:
+    machine = coordinator.replica.machine
+    nodes = machine.pool.storage_nodes
+    url_sites = {urlsplit(node.url).hostname: node.site or "" for node in nodes}
+    return list_site_warnings(
+        machine.parameters,
+        [
+            node.site or url_sites.get(urlsplit(node.url).hostname, "")
+            for node in coordinator.pool.config.coordinators
+        ],
+        list({node.host or node.name: node.site or "" for node in nodes}.values()),
+        [states.sites.get(key, "") for key in machine.pool.get_active_validators()],
     )
 
 

@@ -17,6 +17,7 @@ class ValidatorStates(msgspec.Struct):
     starting: set[PublicKey] = set()  # they are loading the model, or run their self-test
     ready: set[PublicKey] = set()  # they have passed it, and sent a recent heartbeat
     losses: list[tuple[PublicKey, ModelLoss]] = []
+    sites: dict[PublicKey, str] = {}  # of the keys that have declared one
 
     def merge_states(self, other: "ValidatorStates") -> None:
         """Add what another coordinator knows."""
@@ -24,6 +25,7 @@ class ValidatorStates(msgspec.Struct):
         self.starting |= other.starting
         self.ready |= other.ready
         self.losses += other.losses
+        self.sites = other.sites | self.sites
 
 
 class HeartbeatTable:
@@ -43,6 +45,8 @@ class HeartbeatTable:
         """Return the states that follow from the unexpired heartbeats and `connected_keys`."""
         states = ValidatorStates(set(connected_keys), losses=list(self._losses.items()))
         for key, (heartbeat, expiry_s) in self._heartbeats.items():
+            if heartbeat.site:
+                states.sites[key] = heartbeat.site
             if expiry_s > time.monotonic():
                 (states.starting if heartbeat.is_starting else states.ready).add(key)
         return states

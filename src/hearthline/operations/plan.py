@@ -45,6 +45,7 @@ from hearthline.protocol.scoring.rules import (
     compute_screening_capacity,
     plan_evidence,
 )
+from hearthline.protocol.site_risks import list_site_warnings
 from hearthline.protocol.training.procedure import TRAINING_SHARE, ScheduleState
 from hearthline.protocol.training.schedule import compute_procedure
 
@@ -98,6 +99,7 @@ class Plan(msgspec.Struct, frozen=True, kw_only=True):
     validator_percent: int
     vesting_interval_rounds: int  # between the audits of a key that has vested before
     exceeded_limits: list[str]
+    warnings: list[str]  # the sites whose loss would stop the pool
 
 
 def estimate_shard_size(
@@ -236,6 +238,28 @@ def compute_plan(deployment: Deployment) -> Plan:
         max_reward_per_validator=validator_reward // count,
         vesting_interval_rounds=count_vesting_rounds(parameters.audit_size),
         exceeded_limits=limits,
+        warnings=_list_site_warnings(deployment, roles),
+    )
+
+
+def _list_site_warnings(deployment: Deployment, roles: dict[str, RolePlan]) -> list[str]:
+    def deal_machines(role: str) -> list[str]:
+        indexes = range(roles[role].machine_count)
+        return [str(index % deployment.site_count + 1) for index in indexes]
+
+    counts = deployment.validator_site_counts
+    validator_sites = [str(number) for number, count in enumerate(counts, 1) for _ in range(count)]
+    if len(validator_sites) > deployment.validator_count:
+        raise HearthlineError(
+            f"--site-validators adds up to {len(validator_sites):,}, but --validators is "
+            f"{deployment.validator_count:,}"
+        )
+    validator_sites += [""] * (deployment.validator_count - len(validator_sites))
+    sites = (deal_machines("coordinator"), deal_machines("storage"))
+    return list(
+        list_site_warnings(
+            deployment.parameters, *sites, validator_sites if counts else deal_machines("validator")
+        )
     )
 
 

@@ -39,6 +39,8 @@ class Deployment(msgspec.Struct, frozen=True, kw_only=True):
     validator_count: int
     update_size: int
     storage_count: int | None = None  # None: as many machines as are needed
+    site_count: int = 3  # each role is dealt evenly over the sites
+    validator_site_counts: tuple[int, ...] = ()  # of the first sites, instead of an even share
     storage_core_count: int = 16
     storage_disk_bytes_per_s: int = 10**9
     storage_disk_size: int | None = None  # None: as large as is needed

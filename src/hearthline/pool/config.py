@@ -126,6 +126,9 @@ class CoordinatorConfig(_Section, frozen=True):
         str, Meta(description="URL for validators and the operator's nodes; empty shares url.")
     ] = ""
     internal_listen: Annotated[str, Meta(description="HOST:PORT behind internal_url.")] = ""
+    site: Annotated[
+        str, Meta(description="Its data center; empty: that of a storage node on the host of url.")
+    ] = ""
 
     def __post_init__(self) -> None:
         _check_addresses(self.url, self.listen)

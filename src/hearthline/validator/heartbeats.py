@@ -1,6 +1,7 @@
 """Tells the coordinators whether this validator is starting, and the loss of the latest model."""
 
 import asyncio
+import itertools
 import logging
 from contextlib import suppress
 
@@ -16,6 +17,7 @@ from hearthline.validator.context import ValidatorContext
 from hearthline.validator.threads import JobPriority
 
 HEARTBEAT_INTERVAL_S = 1.0
+_SITE_REPEAT_INTERVAL_COUNT = 30  # a coordinator that restarts forgets the site
 
 _logger = logging.getLogger(__name__)
 
@@ -24,21 +26,27 @@ class HeartbeatSender:
     """Sends heartbeats while they say more than an open stream does."""
 
     def __init__(
-        self, coordinator: CoordinatorClient, signing_key: SigningKey, pool_id: Digest
+        self,
+        coordinator: CoordinatorClient,
+        signing_key: SigningKey,
+        pool_id: Digest,
+        site: str = "",
     ) -> None:
         self.is_starting = True
         self.loss: ModelLoss | None = None
         self._coordinator = coordinator
         self._signing_key = signing_key
         self._pool_id = pool_id
+        self._site = site
 
     async def send_heartbeats(self) -> None:
         """Run until cancelled."""
         coordinator = self._coordinator
-        while True:
-            if self.loss is not None or not coordinator.has_streams:
+        for count in itertools.count():
+            is_site_due = self._site and count % _SITE_REPEAT_INTERVAL_COUNT == 0
+            if self.loss is not None or not coordinator.has_streams or is_site_due:
                 time_ms = coordinator.get_pool_time_ms()
-                body = ValidatorHeartbeat(time_ms, self.is_starting, self.loss)
+                body = ValidatorHeartbeat(time_ms, self.is_starting, self.loss, self._site)
                 with suppress(RefusedError):  # for example, until the key has a stake
                     message = sign_message(self._signing_key, self._pool_id, body)
                     await coordinator.submit_heartbeat(message)

@@ -45,13 +45,14 @@ async def run_validator(
     device: str = "cpu",
     thread_count: int = 1,
     listen: str | None = None,
+    site: str = "",
     round_class: type[ValidatorRound] = ValidatorRound,
     network_class: Callable[..., Network] = Network,
 ) -> None:
     """Validate for the pool at `urls` until cancelled, with the key and state in `directory`.
 
     The key signs only for `pool_id`, by default the first pool that it joins. `listen`
-    ("host:port") serves health and metrics.
+    ("host:port") serves health and metrics. `site` is its data center, for the pool's warnings.
     """
     keep_freed_memory()  # before any thread has its own arena
     raise_open_file_limit()  # a connection to each storage node stays open
@@ -70,7 +71,7 @@ async def run_validator(
         storage = await stack.enter_async_context(StorageClient(pool.storage_nodes, timeout_s=None))
         follower = _StatusFollower(coordinator, storage, await coordinator.get_status())
         stack.callback(follower.task.cancel)
-        sender = HeartbeatSender(coordinator, signing_key, pool.pool_id)
+        sender = HeartbeatSender(coordinator, signing_key, pool.pool_id, site)
         stack.callback(cancel_task, asyncio.create_task(sender.send_heartbeats()))
         loader = JobLoader(pool, coordinator, storage, cache_directory, network_class, device)
         application = create_application("validator")
