@@ -2,6 +2,7 @@
 
 import time
 from collections import Counter
+from pathlib import Path
 
 from msgspec import Raw
 
@@ -27,7 +28,13 @@ class Coordinator:
     """What request handlers and background tasks share."""
 
     def __init__(
-        self, pool: PoolDirectory, name: str, log: Log, replica: Replica, peers: Peers
+        self,
+        pool: PoolDirectory,
+        name: str,
+        log: Log,
+        replica: Replica,
+        peers: Peers,
+        data_directory: Path,
     ) -> None:
         self.pool = pool
         self.name = name
@@ -35,7 +42,9 @@ class Coordinator:
         self.peers = peers
         self.peer_health = PeerHealth(name, peers)
         self.reader = LogReader(log, replica, peers)
-        self.archiver = archiver = LogArchiver(pool, name, replica, self.reader, peers)
+        self.archiver = archiver = LogArchiver(
+            pool, name, replica, self.reader, peers, data_directory
+        )
         self.writer = Writer(name, log, replica, self.reader, peers, archiver.get_max_round_number)
         self.submissions = SubmissionHandler(pool, replica, self.reader, self.writer, archiver)
         self.held_out = HeldOutStore(pool.held_out_directory, peers)

@@ -15,6 +15,7 @@ import math
 import time
 from collections.abc import Callable
 from contextlib import suppress
+from pathlib import Path
 
 import msgspec
 
@@ -53,6 +54,7 @@ class LogArchiver:
         replica: Replica,
         reader: LogReader,
         peers: Peers,
+        data_directory: Path,
     ) -> None:
         self.failure: str | None = None  # of the last upload
         self._is_enabled = not pool.config.disable_log_archive
@@ -67,7 +69,7 @@ class LogArchiver:
         self._client = ArchiveClient(self._storage, pool.secret)
         self._writer = ArchiveWriter(self._client, 1)
         # Copies of the operator's files, for an archive that loses them.
-        self._file_objects = ObjectDirectory(pool.get_node_directory(name), _FILE_COPIES_DIRECTORY)
+        self._file_objects = ObjectDirectory(data_directory, _FILE_COPIES_DIRECTORY)
         # What the archive is known to hold.
         self._progress = Progress()
         self._state_index = 0

@@ -101,7 +101,7 @@ async def run_coordinator(
         log = await stack.enter_async_context(open_log(pool, name, directory))
         session = await stack.enter_async_context(create_session(pool.config.ca_file))
         peers = Peers(peer_urls, pool.operator_token, session)
-        coordinator, config = Coordinator(pool, name, log, replica, peers), configs[name]
+        coordinator, config = Coordinator(pool, name, log, replica, peers, directory), configs[name]
         collector = CoordinatorCollector(coordinator)
         application = build_application(coordinator)
         application[METRICS_REGISTRY].register(collector)
