@@ -233,6 +233,7 @@ class MachineSample(_Event, frozen=True):
     sent_kib: int
     received_kib: int
     role_cpu_ms: dict[str, int]
+    disk_busy_ms: int = 0  # of the busiest disk; only Linux and FreeBSD report it
 
 
 class ServerSample(_Event, frozen=True):

@@ -1,4 +1,4 @@
-"""Samples one machine's CPU, network and memory use."""
+"""Samples one machine's CPU, network, disk and memory use."""
 
 import socket
 import time
@@ -30,12 +30,14 @@ class ResourceSampler:
         self._role_cpu_ms = Counter[str]()  # since the last machine sample
         self._sample_time_s = time.monotonic()
         self._network_kib = self._read_network_kib()
+        self._disk_busy_ms = _read_disk_busy_ms()
         psutil.cpu_percent()
 
     def sample_machine(self, round_number: int, deadline_offset_s: int) -> MachineSample:
         """Return the machine's load since the previous call."""
         previous_time_s, self._sample_time_s = self._sample_time_s, time.monotonic()
         previous_kib, self._network_kib = self._network_kib, self._read_network_kib()
+        previous_busy_ms, self._disk_busy_ms = self._disk_busy_ms, _read_disk_busy_ms()
         role_cpu_ms, self._role_cpu_ms = dict(self._role_cpu_ms), Counter()
         return MachineSample(
             self._machine_index,
@@ -46,6 +48,7 @@ class ResourceSampler:
             sent_kib=self._network_kib[0] - previous_kib[0],
             received_kib=self._network_kib[1] - previous_kib[1],
             role_cpu_ms=role_cpu_ms,
+            disk_busy_ms=max((self._disk_busy_ms - previous_busy_ms).values(), default=0),
         )
 
     def sample_processes(self) -> None:
@@ -75,6 +78,11 @@ class ResourceSampler:
     def _read_network_kib(self) -> tuple[int, int]:
         counters = psutil.net_io_counters(pernic=True)[self._interface]
         return counters.bytes_sent // 1024, counters.bytes_recv // 1024
+
+
+def _read_disk_busy_ms() -> Counter[str]:
+    disks = psutil.disk_io_counters(perdisk=True)
+    return Counter({name: getattr(disk, "busy_time", 0) for name, disk in disks.items()})
 
 
 def _find_interface(peer_host: str) -> str:
