@@ -16,6 +16,12 @@ Both replicas do so, and the log keeps the first. A receiver that is only busy c
 
 A reveal can still be lost if no whole copy had left its receiver, or if that node had lost the log and the copy ended in the last second before the seal.
 
+## A slow receiver
+
+At 8 Mbit/s, a node needs 4.4 s for the two copies of one reveal, and the seal waited its full 20 s for such a node's reveals. Their workers had long repeated them at
+other nodes, but after the deadline. A node with a late upload now asks the nodes that the log has as slow for their stamp of the same signed reveal.
+Only the stamp then crosses the slow link. It proves that the same bytes were at a storage node in time, so no late reveal gains from it.
+
 ## The workers of a lost site
 
 A worker that polled a silent home for the mean left it 3.5 s after the deadline, for a node of the same site, which cost 3 s more. An upload did the same.

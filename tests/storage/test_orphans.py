@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.support.disk_faults import inject_fault, start_faulty_storage
+from tests.support.refusals import get_refusal_code
 from tests.support.storage_cluster import run_cluster, wait_until
 
 RECEIVER = "storage-0"
@@ -31,3 +32,24 @@ async def test_replica_logs_the_reveal_of_a_failed_receiver(tmp_path, action):
         )
         assert receipt
         cluster.processes.kill_node(RECEIVER)
+
+
+async def test_late_repetition_counts_with_the_stamp_of_a_slow_receiver(tmp_path):
+    async with run_cluster(tmp_path, start_storage=start_faulty_storage) as cluster:
+
+        def put_reveal(name, item):
+            return cluster.put_message(name, "/v1/reveals", item.reveal, item.data)
+
+        inject_fault(cluster, RECEIVER, "slow-fsync", "partial")
+        inject_fault(cluster, RECEIVER, "fail-read", "update-")  # so no copy leaves it
+        await cluster.wait_for_status(lambda status: status.slow_storage_nodes == (RECEIVER,))
+        window_ms, code = 1500, "reveal_late"
+        while code == "reveal_late":  # the window is as short as the machine allows
+            timely, late = await cluster.open_reveal_window(
+                2, reveal_window_ms=(window_ms := 2 * window_ms), drain_timeout_ms=600_000
+            )
+            code = await get_refusal_code(put_reveal(RECEIVER, timely))
+        await cluster.wait_for_deadline(100)
+        refusal = asyncio.create_task(get_refusal_code(put_reveal("storage-1", late)))
+        assert await put_reveal("storage-1", timely)
+        assert await refusal == "reveal_late"

@@ -51,7 +51,7 @@ from hearthline.storage.log_archive import LogArchiveService
 from hearthline.storage.log_bucket import LogBucket
 from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
-from hearthline.storage.orphans import UNLOGGED_PATH, OrphanMonitor
+from hearthline.storage.orphans import OrphanMonitor
 from hearthline.storage.probes import ProbeReceiver
 from hearthline.storage.reachability import ReachabilityMonitor
 from hearthline.storage.reads import BlobSender
@@ -123,7 +123,9 @@ class StorageServer:
         self._replicator = replicator = Replicator(context, transfers)
         self._relay = relay = BlobRelay(context)
         self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress)
-        self._orphans = OrphanMonitor(context, self._heartbeats, self._reveals.adopt_reveal)
+        self._orphans = OrphanMonitor(
+            context, self._heartbeats, replicator, self._reveals.adopt_reveal
+        )
         self._sender = BlobSender(context, transfers, relay, bucket)
         self._means = MeanSender(context, relay, self._sender)
         self._warmer = ConnectionWarmer(context, replicator, self._sender)
@@ -160,7 +162,6 @@ class StorageServer:
                 web.put("/internal/v1/files/{digest}", self._put_public_file),
                 web.put("/internal/v1/replicas/{digest}", self._put_replica),
                 web.post("/internal/v1/replicas/{digest}", self._retain_replica),
-                web.get(UNLOGGED_PATH, self._list_unlogged_reveals),
                 web.get("/internal/v1/copysets/{digest}", self._get_copyset),
                 web.post("/internal/v1/inventory", self._compare_inventory),
                 web.put(PEER_WARMUP_PATH, self._put_warmup),
@@ -172,6 +173,7 @@ class StorageServer:
         home = HomeService(self._context, self._replicator, self._heartbeats, self._ingress)
         home.add_routes(application)
         self._log_archive.add_routes(application)
+        self._orphans.add_routes(application, self._require_peer)
         application[ADMISSION_QUEUES].update(self._ingress.admission_queues)
         store, registry = self._context.store, application[service.METRICS_REGISTRY]
         gauges: list[tuple[str, str, Callable[[], float]]] = [
@@ -374,12 +376,6 @@ class StorageServer:
         if query.is_synced:
             await self._context.store.sync_blob(blob.digest)
         return service.encode_response(None)
-
-    async def _list_unlogged_reveals(self, request: web.Request) -> web.Response:
-        self._require_peer(request)
-        if not self._heartbeats.is_connected:
-            raise RefusedError(ErrorCode.UNAVAILABLE, "the node's heartbeats do not reach the log")
-        return service.encode_response(list(self._replicator.unlogged_reveals))
 
     async def _retain_replica(self, request: web.Request) -> web.Response:
         self._require_peer(request)

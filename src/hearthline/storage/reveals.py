@@ -28,6 +28,7 @@ from hearthline.storage.context import NodeContext, RoundSeeds
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.ingress import Chunk, Ingress, has_received_body
 from hearthline.storage.limits import ConcurrencyLimit
+from hearthline.storage.orphans import fetch_earliest_arrival_ms
 from hearthline.storage.replication import Replicator, StampedReveal
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.unchecked import UncheckedLimit
@@ -278,12 +279,16 @@ class RevealReceiver:
         Until the seal, an outage may have moved the deadline, and another node may log the reveal.
         """
         context, arrivals_ms = self._context, self._arrivals_ms
+        arrival_ms = upload.arrival_ms
         while not _is_sealed(context.status, upload.message.body.round_number):
             # The clock's upper bound falls when an outage has stopped the pool time.
-            arrivals_ms[upload.key] = min(arrivals_ms[upload.key], self._heartbeats.read_clock_ms())
-            if arrivals_ms[upload.key] <= context.status.reveal_deadline_ms:
+            arrival_ms = min(arrival_ms, arrivals_ms[upload.key], self._heartbeats.read_clock_ms())
+            arrivals_ms[upload.key], status = arrival_ms, context.status
+            if arrival_ms <= status.reveal_deadline_ms:
                 return True
-            await context.wait_for_change(context.status.version, CHECK_INTERVAL_S)
+            arrival_ms = await fetch_earliest_arrival_ms(context, upload.message, arrival_ms)
+            if arrival_ms > status.reveal_deadline_ms:
+                await context.wait_for_change(status.version, CHECK_INTERVAL_S)
         return False
 
     async def _log_upload(self, upload: Upload) -> Signed[Receipt] | None:
