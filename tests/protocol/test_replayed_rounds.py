@@ -72,6 +72,20 @@ def test_idle_reservations_prevent_no_replay(offline_count):
     assert set() < list_weighted_keys(record) <= list_replayed_keys(record) == set(WORKERS[:-1])
 
 
+def test_idle_reservations_start_no_late_replay_beside_a_sample():
+    finality_times_ms = []
+    for idle_keys in ([], EXTRA_KEYS):
+        training = TrainingConfig(shard_sequence_count=2048)  # a replay outlasts the reveal window
+        pool = create_pool(40, training=training, commit_window_ms=120_000, reveal_window_ms=6000)
+        pool.vet_workers(WORKERS[:-1])
+        pool.reserve_slots(idle_keys + WORKERS)
+        pool.submit_updates(WORKERS, dict.fromkeys(WORKERS[-2:], "poison"))
+        record = finish_round(pool)
+        assert set() < list_weighted_keys(record) <= set(WORKERS[:-2])
+        finality_times_ms.append(get_finality_ms(record))
+    assert finality_times_ms[1] <= finality_times_ms[0] + 500
+
+
 @pytest.mark.parametrize("is_vetted", [False, True])
 @pytest.mark.parametrize("training", [TrainingConfig(), LONG_SHARDS])
 def test_unrevealed_commitments_get_no_false_update_merged(training, is_vetted):

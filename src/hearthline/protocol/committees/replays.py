@@ -6,7 +6,8 @@ which discloses the seed of the sketches.
 
 If the budget covers all keys, each gets a vote, and the round waits for those as long as most of
 their auditors work. Otherwise a secret sample of the eligible keys is replayed, and the rest of the
-budget goes to votes on unvetted keys.
+budget goes to votes on unvetted keys. If no sampled key commits and the others are covered, those
+get votes after all, since the round could merge nothing else.
 """
 
 from collections.abc import Iterable, Mapping, Sequence
@@ -123,8 +124,8 @@ class RoundReplays:
         return self._wait_end_ms is not None and self._registry.clock_ms >= self._wait_end_ms
 
     def get_remaining_ms(self, key_count: int) -> int:
-        """Return the time that the replays still need; 0 if `key_count` keys are covered."""
-        if not self._is_enabled or key_count <= self._covered_count:
+        """Return the time that the replays still need; 0 if `key_count` keys have votes."""
+        if not self._is_enabled or (key_count <= self._covered_count and not self._sample_auditors):
             return 0
         return max(0, self._end_ms - self._registry.clock_ms)
 
@@ -160,9 +161,10 @@ class RoundReplays:
         standings: Sequence[Standing],
         fallback_reason: FallbackReason | None,
     ) -> None:
-        """Request the results for the committed `shards`. Idle reservations prevent no vote."""
+        """Request the results for the committed `shards`."""
         registry, self._opened_ms = self._registry, self._registry.clock_ms
-        self.are_awaited = self._is_enabled and len(shards) <= self._covered_count
+        sampled = {item.worker: item for item in shards if item.worker in self._sample_auditors}
+        self.are_awaited = self._is_enabled and len(shards) <= self._covered_count and not sampled
         parameters, shard_size = (
             registry.parameters,
             registry.opening.procedure.shard_sequence_count,
@@ -176,7 +178,6 @@ class RoundReplays:
             self._sample_auditors = {}
             self._budget.total_count = len(shards) * len(registry.keys)  # to replace any auditor
         # In commit order, consecutive task IDs would show that no key between them is sampled.
-        sampled = {item.worker: item for item in shards if item.worker in self._sample_auditors}
         for key, auditors in self._sample_auditors.items():
             if key in sampled:
                 self._tasks[key] = Sample(registry, sampled[key], auditors)

@@ -70,7 +70,7 @@ class SampleChecker(AnswerChecker):
         self._plan = plan_samples(self._parameters, len(self._indexes))
         self._covered_count = count_covered_updates(self._parameters, len(self._indexes))
         self._is_replayed = self._opening.procedure.mode == "replayed"
-        self._is_covered = len(self._updates) <= self._covered_count
+        self._is_covered = len(self._updates) <= self._covered_count and not self._sampled_keys
 
     def iterate_problems(self) -> Iterator[str]:
         """Yield each verdict that the drawn auditors have not signed, and a wrong fallback."""
@@ -87,8 +87,10 @@ class SampleChecker(AnswerChecker):
         keys, expected = [sample.worker for sample in self._evidence.samples], []
         # The other keys may have got their slots after the cutoff.
         had_room = not keys and len(eligible_keys) <= self._covered_count
-        if self._is_replayed and not self._is_covered and not had_room:
+        if self._is_replayed and len(standings) > self._covered_count and not had_room:
             expected = draw_keys(self._body.seed, "sample", eligible_keys, self._plan.sample_count)
+        if len(self._updates) <= self._covered_count and self._updates.keys().isdisjoint(expected):
+            expected = []
         require_evidence(
             keys == expected, f"the sample is not the {len(expected)} keys that the seed draws"
         )
