@@ -23,7 +23,7 @@ from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundChallenge, RoundOpening
 from hearthline.protocol.shards import Shard
 
-_HIGH, _NORMAL, _BASELINE, _LOW, _ANNOUNCED = range(5)
+_HIGH, _NORMAL, _ARRIVAL, _BASELINE, _LOW, _ANNOUNCED = range(6)  # as in `JobPriority`
 _IDLE = 10**6  # after every announced replay
 _BASELINE_CHUNK_SIZE = 512  # tokens after which the loss at step 0 yields the model thread
 _REPLAY_CHUNK_SIZE = 768  # tokens after which a replay yields the model thread
@@ -226,11 +226,15 @@ class TimedValidator:
             self._measured_indexes.add(update.update_index)
             self._resume_waiting()
 
-        token_count = challenge.rules.tokens_per_update
-        if update.check_seed not in self._precomputed_seeds:
-            token_count += challenge.rules.row_tokens_per_update
-        token_count = token_count if update.is_screened else PRODUCT_TOKEN_COUNT
-        self.thread.submit_job(_NORMAL, token_count, lambda: True, finish_update)
+        def run_slice() -> None:
+            count = rules.tokens_per_update if update.is_screened else PRODUCT_TOKEN_COUNT
+            self.thread.submit_job(_NORMAL, count, lambda: True, finish_update)
+
+        rules = challenge.rules
+        if update.has_row_check and update.check_seed not in self._precomputed_seeds:
+            self.thread.submit_job(_ARRIVAL, rules.row_tokens_per_update, lambda: True, run_slice)
+        else:
+            run_slice()
 
     def _start_task(self, task: tasks.Task) -> None:
         context, events, action = self._context, self._context.events, HONEST

@@ -244,7 +244,7 @@ def has_false_rows(digest: Digest) -> bool:
 
 def compute_true_row_check(rules: ScoringRules, update: UpdateRevealed) -> RowCheck:
     """Return the right row check of `update` under its seed."""
-    if not update.is_screened:
+    if not update.has_row_check:
         return RowCheck()
     value = int(update.check_seed[:4], 16)
     is_false = has_false_rows(update.blob.digest) and value % 2

@@ -5,16 +5,24 @@ import functools
 import pytest
 from msgspec.structs import replace
 
+from benchmarks.certification import DELAY_SIZES, measure_round
 from devtools.simulation import world
 from devtools.simulation.histories import list_problems
 from devtools.simulation.pool import SimulatedPool
+from devtools.simulation.timing import Timing
 from hearthline.bench.coalition.strategies import STRATEGIES
 from hearthline.bench.coalition.view import Coalition
 from hearthline.protocol.committees.evidence import find_evidence_problems
+from hearthline.protocol.committees.tasks import UpdateRevealed
 from hearthline.protocol.scoring.decisions import ReplayVerdict
 from hearthline.protocol.training.procedure import TrainingConfig
-from tests.support.committees import finish_round, get_finality_ms, run_hostile_round, split_results
-from tests.support.simulation import build_parameters
+from tests.support.committees import (
+    finish_round,
+    get_finality_ms,
+    run_hostile_round,
+    split_results,
+)
+from tests.support.simulation import build_parameters, create_pool
 
 WORKERS = world.build_keys("worker", 20)
 
@@ -44,6 +52,55 @@ def test_colluders_add_at_most_a_second_or_lose_stake(strategy, worker_count):
     assert added_ms <= 1000 or any(result.slashed for result in colluders)
     assert not any(result.slashed for result in honest)
     assert record.header.accepted_count >= 0.3 * worker_count
+
+
+@pytest.mark.parametrize(
+    ("size_index", "strategy", "seed"),
+    [(2, "stall_selectively", 3), (2, "answer_never", 2), (4, "answer_never", 0)],
+)
+def test_silent_colluders_that_leave_a_leaf_no_quorum_add_at_most_a_second(
+    size_index, strategy, seed
+):
+    control, attacked = (
+        measure_round(None, DELAY_SIZES[size_index], name, seed) for name in ("", strategy)
+    )
+    assert attacked[0] <= control[0] + 1 and attacked[1:] == (0, [])
+
+
+def run_overestimated_round(offline_count):
+    """Validators are 100 times as fast as the parameters require. Some stop before the reveals."""
+    parameters = build_parameters(evaluation_time_ms=20_000)
+    pool = SimulatedPool(12, parameters, timing=Timing(speed_range=(0.005, 0.01)))
+    pool.start_round(world.build_keys("worker", 120))
+    pool.offline = set(pool.validator_keys[:offline_count])
+    registry = pool.machine.committees.registry
+    return finish_round(pool), registry
+
+
+def test_backups_replace_the_wait_for_the_modelled_backlog_of_silent_members():
+    (control, _), (record, registry) = map(run_overestimated_round, (0, 2))
+    assert get_finality_ms(record) <= get_finality_ms(control) + 1000
+    assert min(len(update.scorers) for update in record.body.updates) >= 7
+    assert not registry.unresponsive  # they keep their whole grace in a leaf with fewer reports
+
+
+def test_modelled_backlog_is_awaited_while_over_a_quarter_of_the_members_may_be_slow():
+    assert get_finality_ms(run_overestimated_round(4)[0]) > 10_000
+
+
+@pytest.mark.parametrize("mode", ["replayed", "open"])
+def test_backups_check_rows_only_under_open_training(mode):
+    pool = create_pool(12, training=TrainingConfig(mode=mode))
+    pool.offline = set(pool.validator_keys[:4])
+    pool.start_round(world.build_keys("worker", 120))
+    committees = pool.machine.committees
+    finish_round(pool)
+    draws, checks = committees.attempt.context.draws, {True: set(), False: set()}
+    for index, feed in enumerate(committees.registry.feeds):
+        for event in (item for item in feed if isinstance(item, UpdateRevealed)):
+            is_member = index in draws.committees[draws.committee_indexes[event.update_index]]
+            checks[is_member].add(event.has_row_check)
+    assert checks == {True: {True}, False: {mode == "open"}}
 
 
 def run_covered_round(strategy, vetted_keys, contents=None):

@@ -11,6 +11,7 @@ from hearthline.scheduler import Scheduler
 from tests.support.committees import finish_round, predict_draws, run_until
 from tests.support.simulation import VettedPool, build_parameters, create_vetted_pool, open_machine
 
+GRACE_MS = 300
 WORKERS = world.build_keys("worker", 400)
 
 
@@ -49,16 +50,24 @@ def test_instant_reports_leave_a_small_wave_the_whole_duration_of_its_reference(
     fast, slow = (start_progress(2000, 7, reference) for _ in range(2))
     add_reports(fast, 4, 2000)
     add_reports(slow, 4, 2500)
-    assert fast.compute_grace_start_ms(2100) == slow.compute_grace_start_ms(2100) == 3100
+    assert fast.compute_grace_end_ms([2100]) == slow.compute_grace_end_ms([2100]) == 3100 + GRACE_MS
 
 
 def test_no_grace_period_starts_before_that_of_the_missed_wave():
     reference = start_progress(0, 50)
     progress = start_progress(2000, 50, reference)
     add_reports(progress, 26, 2500)
-    assert progress.compute_grace_start_ms(2100) == math.inf
+    assert progress.compute_grace_end_ms([2100]) == math.inf
     add_reports(reference, 26, 2600)
-    assert progress.compute_grace_start_ms(2100) == 5200
+    assert progress.compute_grace_end_ms([2100]) == 5200 + GRACE_MS
+
+
+def test_grace_periods_follow_each_due_time_and_only_one_follows_the_end_of_the_wave():
+    progress = start_progress(0, 50)
+    add_reports(progress, 26, 500)
+    assert progress.compute_grace_end_ms([0, 0, 0]) == 1000 + GRACE_MS
+    assert progress.compute_grace_end_ms([2000] * 5) == 2000 + 3 * GRACE_MS
+    assert progress.compute_grace_end_ms([2000, 2000, 3000]) == 3000 + GRACE_MS
 
 
 def test_only_leaves_of_the_last_wave_get_backups_before_they_lack_a_quorum():

@@ -6,11 +6,12 @@ from unittest.mock import AsyncMock
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from devtools.study.rounds import StudyRound
 from devtools.study.settings import StudySettings
 from hearthline.protocol.arithmetic.tensors import encode_update
-from hearthline.protocol.committees.tasks import AssignedCommit, UpdateRevealed
+from hearthline.protocol.committees.tasks import UNUSED_CHECK_SEED, AssignedCommit, UpdateRevealed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.parameters import Parameters
@@ -69,6 +70,8 @@ async def test_arrival_computes_only_what_precomputation_did_not(tmp_path, monke
     assert costs[1] == (0 if case in ("memory", "file") else cost) and cost > 0
     assert actual.selection == expected.selection
     assert np.array_equal(actual.gradients, expected.gradients)
+    unchecked = replace(UPDATE, check_seed=UNUSED_CHECK_SEED)
+    assert await checks.prepare_check(unchecked, data, JobPriority.ARRIVAL) is None
     threads.close()
     store.close()
 

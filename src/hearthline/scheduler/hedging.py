@@ -4,6 +4,7 @@ An assignee is late only in comparison with its peers. Drawing more validators i
 merely slow would slow it further, so without progress the draws grow only slowly.
 """
 
+import math
 import statistics
 from collections import defaultdict
 
@@ -12,15 +13,17 @@ from hearthline.protocol.committees.agreement import Agreement
 from hearthline.protocol.committees.audits import Audit, is_small_pool
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.committees.gradients import GradientVote
+from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.registry import OpenTask
 from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.committees.votes import Vote
 
 BACKUP_DIVISOR = 16  # a wave's budget of backups grows in this share of a full wave's assignments
 MAX_BUSY_FACTOR = 8  # times a sum's work, for which answers to other tasks excuse its assignee
-SPARE_BACKUP_COUNT = 2  # so that one backup may be absent too
+SPARE_BACKUP_COUNT = 3  # beyond twice the missing ones, since backups may be absent too
 TOLERATED_FAILURE_COUNT = 2  # assignees that a leaf of the last waves can lose without a new draw
 FEW_SUMS_DIVISOR = 8  # up to this share of the validators in number, repeated leaf sums cost little
+SLOW_SUM_ASSIGNEE_COUNT = 4  # of one of those few leaf sums, once it is slower than its peers
 
 
 def _compute_idle_ms(task: OpenTask, validator: int) -> int:
@@ -91,10 +94,19 @@ def count_standby_assignees(task: Sum) -> int:
         return 0
     if not task.holders:
         required_count = 1 + TOLERATED_FAILURE_COUNT
+    elif FEW_SUMS_DIVISOR * task.cohort.open_count > len(task.registry.keys):
+        required_count = 1
     else:
-        required_count = 1 + (FEW_SUMS_DIVISOR * task.cohort.open_count <= len(task.registry.keys))
+        required_count = SLOW_SUM_ASSIGNEE_COUNT if _is_slower_than_peers(task) else 2
     count = required_count - sum(map(task.assigner.is_reliable, task.awaited))
     return max(0, min(count, task.registry.parameters.committee_size - task.draw_count))
+
+
+def _is_slower_than_peers(task: Sum) -> bool:
+    """Return whether `task` has taken longer than nine tenths of its cohort's finished sums."""
+    latencies_ms = task.cohort.latencies_ms
+    age_ms = task.registry.clock_ms - min(task.assigned_ms.values(), default=0)
+    return bool(task.terms and latencies_ms) and age_ms > latencies_ms[len(latencies_ms) * 9 // 10]
 
 
 def _is_link_bound(task: OpenTask) -> bool:
@@ -125,6 +137,29 @@ def _compute_late_ms(task: Sum) -> int:
     return start_ms + timeout_ms
 
 
+def count_replacements(leaf: Leaf) -> int:
+    """Return the backups that complete a committee's number of reports before the grace ends.
+
+    They replace only a wait for an overestimated backlog. In a slow pool, they would add to it.
+    """
+    registry, parameters, progress = leaf.registry, leaf.registry.parameters, leaf.progress
+    work_ms = registry.costs.estimate_transfer_ms(len(leaf.updates) * registry.costs.read_size)
+    clock_ms, timeout_ms = registry.clock_ms, 2 * parameters.hedge_delay_ms + work_ms
+    paced_end_ms = max(clock_ms, progress.joint_end_ms + progress.extra_grace_ms)
+    awaits_backlog = paced_end_ms + timeout_ms < leaf.next_check_ms < math.inf
+    if clock_ms < progress.short_grace_start_ms or not awaits_backlog or _is_link_bound(leaf):
+        return 0
+    is_reporting = clock_ms < progress.report_ms + parameters.hedge_delay_ms
+    if is_reporting and leaf.next_check_ms < clock_ms + 2 * progress.active_ms:
+        return 0  # the bound keeps colluders from preventing replacements by spacing their reports
+    recent_ms = clock_ms - timeout_ms - progress.active_ms // 2
+    expected = {item for item in leaf.backups if leaf.assigned_ms[item] > recent_ms}
+    expected = (expected - registry.unresponsive | leaf.reports.keys()) - registry.suspended
+    if (count := parameters.committee_size - len(expected)) <= 0:
+        return 0
+    return max(0, min(count + 2, 3 * parameters.committee_size - leaf.draw_count))
+
+
 class BackupPlanner:
     """Draws backups for the committees without a quorum, within a budget for each wave."""
 
@@ -137,7 +172,7 @@ class BackupPlanner:
             return 0
         registry, parameters, progress = task.registry, task.registry.parameters, task.progress
         budget = _compute_backup_budget(task)
-        awaited, overdue_ms, spare_count = task.awaited, _compute_overdue_ms(task), 0
+        awaited, overdue_ms = task.awaited, _compute_overdue_ms(task)
         if overdue_ms is None:
             absent = {item for item in awaited if registry.statistics[item].missed_count}
         elif progress.end_ms is None:  # no majority has reported, and perhaps none will
@@ -146,15 +181,16 @@ class BackupPlanner:
         else:
             budget *= 1 + overdue_ms // max(1, parameters.hedge_delay_ms, progress.active_ms)
             absent = {item for item in awaited if _is_absent(task, item)}
-            spare_count = SPARE_BACKUP_COUNT
         if not (absent and (count := task.count_missing(absent))):
             return 0
-        return self._reserve_backups(task, count + spare_count, budget)
+        if overdue_ms is not None and progress.end_ms is not None:
+            count = 2 * count + SPARE_BACKUP_COUNT
+        return self._reserve_backups(task, count, budget)
 
     def count_standby_backups(self, task: Agreement) -> int:
         """Return the draws with which a leaf of an open wave survives further failures.
 
-        A backup has no precomputed gradients, so it takes seconds if it is drawn after a failure.
+        A backup that is drawn after a failure must first download the whole leaf.
         """
         if task.progress.start_ms is not None or _is_link_bound(task):
             return 0
@@ -167,7 +203,7 @@ class BackupPlanner:
     def _reserve_backups(self, task: Agreement, count: int, budget: int) -> int:
         """Return up to `count` draws, or 0 if the wave of `task` has used `budget`."""
         registry, counts = task.registry, self._counts[task.progress]
-        count = min(count, registry.parameters.committee_size)
+        count = min(count, 2 * registry.parameters.committee_size)
         total = len(task.assigned_ms.keys() - registry.suspended) + count - len(task.members)
         if total > counts.get(task.task_id, 0):
             if sum(counts.values()) >= budget:
@@ -186,10 +222,10 @@ def _compute_overdue_ms(task: Agreement) -> int | None:
     progress, parameters = task.progress, task.registry.parameters
     if progress.start_ms is None:
         return None
-    if progress.end_ms is None:
+    if progress.late_ms is None:
         end_ms = progress.report_ms + progress.work_ms + parameters.task_timeout_ms
     else:
-        end_ms = max(progress.end_ms, progress.start_ms + parameters.hedge_delay_ms)
+        end_ms = max(progress.late_ms, progress.start_ms + parameters.hedge_delay_ms)
     return task.registry.clock_ms - end_ms if task.registry.clock_ms >= end_ms else None
 
 

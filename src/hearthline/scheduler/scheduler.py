@@ -5,7 +5,7 @@ import statistics
 
 from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.committees.agreement import Agreement
-from hearthline.protocol.committees.attempt import Attempt
+from hearthline.protocol.committees.attempt import Attempt, RevealStage
 from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.committees.committees import Committees
 from hearthline.protocol.committees.entries import (
@@ -15,6 +15,7 @@ from hearthline.protocol.committees.entries import (
     ReissueTask,
     SchedulerEntry,
 )
+from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.registry import OpenTask
 from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.committees.votes import Vote
@@ -98,10 +99,12 @@ class _RoundScheduler:
     def _plan_task(self, task: OpenTask) -> SchedulerEntry | None:
         attempt, count = self.committees.attempt, 0
         match task:
-            case Agreement():
+            case Leaf():
                 count = self._backups.count_backups(task)
                 if min(task.assigned_ms.values(), default=0) >= self._last_wave_ms:
                     count = count or self._backups.count_standby_backups(task)
+                if self.committees.reveal_stage > RevealStage.OPEN:
+                    count = count or hedging.count_replacements(task)
             case Audit():
                 count = hedging.count_auditors(task)
             case Vote() if attempt and task is not attempt.evaluation:

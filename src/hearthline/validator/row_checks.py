@@ -62,7 +62,7 @@ class RowChecks:
         self, update: UpdateRevealed, data: Buffer, priority: JobPriority
     ) -> CheckInputs | None:
         """Return the inputs of the row check of the file `data`; None if it selects no row."""
-        if not update.is_screened:
+        if not update.has_row_check:
             return None
         (adapter, rules), seed = await self._fetch_inputs(), update.check_seed
         spec, shard = self._context.job.model, update.shard

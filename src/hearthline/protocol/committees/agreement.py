@@ -173,6 +173,14 @@ class Agreement(OpenTask):
         return lock is not None
 
     def _compute_grace_end_ms(self, absent: list[int]) -> float:
+        """Backups can replace the wait for members that may be as slow as the parameters allow."""
+        end_ms, parameters = self._compute_full_grace_end_ms(absent), self.registry.parameters
+        if len(self.reports.keys() - self.registry.suspended) < parameters.committee_size:
+            return end_ms
+        start_ms = max(self.progress.short_grace_start_ms, *self.assigned_ms.values())
+        return min(end_ms, start_ms + parameters.grace_ms)
+
+    def _compute_full_grace_end_ms(self, absent: list[int]) -> float:
         registry, progress = self.registry, self.progress
         if progress.end_ms is None:
             return math.inf
@@ -184,8 +192,7 @@ class Agreement(OpenTask):
         due_ms = [self.due_ms[item] for item in absent if item not in skipped]
         if not due_ms:
             return 0
-        grace_ms = registry.parameters.grace_ms * len(due_ms)
-        return progress.compute_grace_start_ms(max(due_ms)) + grace_ms
+        return progress.compute_grace_end_ms(due_ms)
 
     def _get_row(self, validator: int, row_index: int) -> Row:
         return tuple(self.reports[validator][row_index, : self._width].tolist())

@@ -11,14 +11,12 @@ from hearthline.protocol.committees.grace import Backlog
 from hearthline.protocol.committees.input_digests import InputDigests
 from hearthline.protocol.committees.precomputation import Precomputation
 from hearthline.protocol.committees.registry import TaskRegistry
-from hearthline.protocol.committees.tasks import UpdateRevealed, UpdateTask
+from hearthline.protocol.committees.tasks import UNUSED_CHECK_SEED, UpdateRevealed, UpdateTask
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import BatchId, RoundChallenge
 from hearthline.protocol.scoring.decisions import Standing
 from hearthline.protocol.shards import Shard
-
-UNUSED_CHECK_SEED = "0" * 64  # of an update that is not screened, or is in a `MeasureTask`
 
 
 class RevealedUpdate(msgspec.Struct, frozen=True, gc=False):
@@ -37,7 +35,7 @@ class RevealedUpdate(msgspec.Struct, frozen=True, gc=False):
 def build_update_event(draws: Draws, update: RevealedUpdate, checker: int | None) -> UpdateRevealed:
     """Return `update` with the check seed of validator `checker`, if there is one."""
     index = update.update_index
-    is_checked = checker is not None and update.is_screened
+    is_checked = checker is not None and update.is_screened and draws.is_checker(index, checker)
     seed = draws.derive_check_seed(index, checker or 0) if is_checked else UNUSED_CHECK_SEED
     return UpdateRevealed(
         index, update.shard, update.blob, seed, update.preview, update.is_screened
@@ -76,9 +74,13 @@ class AttemptContext:
         """Add the work on a revealed update to the backlog of each of `validators`."""
         backlog, clock_ms = self.backlog, self.registry.clock_ms
         prepared = self.precomputation.record_arrival(validators, update.update_index, backlog)
-        unprepared_ms = self.measure_ms if update.is_screened else self.registry.costs.product_ms
         for validator in validators:
-            compute_ms = self._slice_ms if validator in prepared else unprepared_ms
+            if not update.is_screened:
+                compute_ms = self.registry.costs.product_ms
+            elif validator in prepared or not self.draws.is_checker(update.update_index, validator):
+                compute_ms = self._slice_ms
+            else:
+                compute_ms = self.measure_ms
             backlog.add_work(validator, clock_ms, self.read_ms, compute_ms)
 
     def estimate_report_ms(self, validator: int) -> int:

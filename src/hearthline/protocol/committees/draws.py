@@ -58,6 +58,7 @@ class Draws:
     ) -> None:
         self.committee_size = size = min(parameters.committee_size, validator_count)
         self._seed = seed
+        self._is_training_open = parameters.training.mode == "open"
         self._jury_size = parameters.jury_size
         self._validator_count = validator_count
         count = compute_committee_count(parameters, validator_count)
@@ -96,6 +97,15 @@ class Draws:
     def iterate_dispute_voters(self, dispute_index: int) -> Iterator[int]:
         """Yield the validators of a dispute."""
         return iterate_rotation(self._orders["disputes"], dispute_index * self._jury_size)
+
+    def is_checker(self, update_index: int, validator: int) -> bool:
+        """Return whether the assignee `validator` checks rows of a screened update.
+
+        A backup has no precomputed gradients, so silent members could delay a round with its
+        checks. It has them only under open training, where no audit follows.
+        """
+        members = self.committees[self.committee_indexes[update_index]]
+        return self._is_training_open or validator in members
 
     def find_shared_seed(self, update_index: int) -> tuple[int, int] | None:
         """Return the member that uses another one's check seed for an update, and that other one.

@@ -1,8 +1,12 @@
 """The minimum time that honest members get, from each one's backlog and the pool's progress."""
 
+import heapq
 import math
+from collections.abc import Iterable
 
 from hearthline.protocol.records import RoundOpening
+
+MAX_GRACE_PERIOD_COUNT = 3  # silent colluders can add that many to a round
 
 
 class Backlog:
@@ -52,6 +56,7 @@ class Progress:
     def __init__(self, opening: RoundOpening) -> None:
         self.start_ms: int | None = None  # when the wave closed
         self.end_ms: int | None = None
+        self.late_ms: int | None = None  # from when a leaf without a quorum should get backups
         self.report_ms = 0  # of the latest report
         self.work_ms = 0  # of one validator in this wave and the earlier ones
         self.active_ms = 0  # from the start to the latest report, without outages
@@ -76,6 +81,22 @@ class Progress:
         return max(math.inf if end_ms is None else end_ms for end_ms in ends_ms)
 
     @property
+    def short_grace_start_ms(self) -> float:
+        """From when a leaf with a whole committee's number of reports waits for no backlog.
+
+        Three quarters of the assignments must be answered, so that few honest members are slower.
+        """
+        other = self._reference or self
+        if self.late_ms is None or other.late_ms is None or not other.has_three_quarters:
+            return math.inf
+        return max(self.late_ms, other.late_ms) + self.extra_grace_ms
+
+    @property
+    def has_three_quarters(self) -> bool:
+        """Whether three quarters of the assignments are answered."""
+        return 4 * self.report_count >= 3 * self.assignment_count
+
+    @property
     def extra_grace_ms(self) -> int:
         """The further grace of a wave with so few reporters that they may all collude."""
         if not self.missing_reporter_count:
@@ -85,15 +106,20 @@ class Progress:
             return timeout_ms
         return min(timeout_ms, other.end_ms - other.start_ms + other.extra_grace_ms)
 
-    def compute_grace_start_ms(self, due_ms: int) -> float:
-        """Return when `grace_ms` starts for an assignee whose work is due at `due_ms`.
+    def compute_grace_end_ms(self, due_times_ms: Iterable[int]) -> float:
+        """Return when a leaf stops waiting for assignees whose work is due at `due_times_ms`.
 
+        Each gets one `grace_ms` after the wave's end. After its due time, it gets one for itself
+        and each that is due no earlier, up to MAX_GRACE_PERIOD_COUNT.
         With a reference, `extra_grace_ms` stands for the pace of honest reporters, so it is not
         added to the wave's own. Colluders, who can report at once, gain no time by that.
         """
+        grace_ms = self._opening.parameters.grace_ms
+        latest_ms = heapq.nlargest(MAX_GRACE_PERIOD_COUNT, due_times_ms)
+        end_ms = max(due_ms + count * grace_ms for count, due_ms in enumerate(latest_ms, 1))
         if self._reference is None:
-            return max(self.joint_end_ms, due_ms) + self.extra_grace_ms
-        return max(self.joint_end_ms, due_ms + self.extra_grace_ms)
+            return max(self.joint_end_ms + grace_ms, end_ms) + self.extra_grace_ms
+        return max(self.joint_end_ms + grace_ms, end_ms + self.extra_grace_ms)
 
     def start_wave(self, clock_ms: int, work_ms: int, reference: "Progress | None") -> None:
         """Expect reports from `clock_ms` on. `reference` is the wave that its updates missed.
@@ -111,6 +137,8 @@ class Progress:
         self._add_active_time(clock_ms)
         if 2 * self.report_count > self.assignment_count:
             self.record_majority(clock_ms)
+        if self.late_ms is not None and self.has_three_quarters:
+            self.late_ms = min(self.late_ms, clock_ms + self.active_ms // 8)
         if self.end_ms is not None and 10 * self.report_count >= 9 * self.assignment_count:
             self.end_ms = min(self.end_ms, clock_ms + self.active_ms // 4)
 
@@ -118,7 +146,7 @@ class Progress:
         """Give the remaining members as long again as the majority took."""
         if self.end_ms is None:
             self._add_active_time(clock_ms)
-            self.end_ms = clock_ms + self.active_ms
+            self.end_ms = self.late_ms = clock_ms + self.active_ms
 
     def _add_active_time(self, clock_ms: int) -> None:
         self.active_ms += int(min(clock_ms - self.report_ms, self._max_silence_ms))

@@ -57,7 +57,7 @@ class Leaf(Agreement):
         self._uncounted_members = set(context.draws.committees[committee_index])
         self._shared_rows: dict[tuple[int, int], list[int]] = {}  # by (member, seed owner)
         self.next_check_ms = 0.0  # before which only a change of state can lock the leaf
-        self.absent: list[int] = []  # the assignees that missed their grace period
+        self.absent: list[int] = []  # the assignees that missed a full grace period
         self._estimated_count: int | None = None  # of the suspended reporters
         self._checked_counts: tuple[int, int] | None = None  # of reports and suspensions
         self.extend_draws(context.draws.committee_size)
@@ -92,10 +92,11 @@ class Leaf(Agreement):
         self.next_check_ms = lock.clock_ms if lock else math.inf
         if lock is None or registry.clock_ms < lock.clock_ms:
             return False
-        self.absent = lock.absent
-        for validator in self.absent:
+        for validator in lock.absent:
             registry.statistics[validator].missed_count += 1
-            registry.unresponsive.add(validator)
+        if registry.clock_ms >= self._compute_full_grace_end_ms(lock.absent):
+            self.absent = lock.absent
+            registry.unresponsive.update(self.absent)
         self.results = self._build_results(self.lock_rows())
         screened_count = sum(update.is_screened for update in self.updates)
         self.evidence = LeafEvidence(
@@ -113,13 +114,16 @@ class Leaf(Agreement):
         return not (validators.isdisjoint(self.members) and validators.isdisjoint(self.assigned_ms))
 
     def pop_estimates(self) -> list[MeasuredUpdate]:
-        """Return the probable results of an unlocked leaf with a quorum, if they may have changed.
+        """Return the probable results of an unlocked leaf, if they may have changed.
 
-        Only the suspension of a reporter can change an exact value.
+        That needs a quorum, unless backups are completing it. Only the suspension of a reporter
+        can change an exact value.
         """
-        if self.results or not self.has_quorum:
+        reporters, start_ms = self.reports.keys() - self.registry.suspended, self.progress.start_ms
+        if self.results or not reporters or start_ms is None:
             return []
-        reporters = self.reports.keys() - self.registry.suspended
+        if max(self.assigned_ms.values()) <= start_ms and not self.has_quorum:
+            return []
         if (count := len(self.reports) - len(reporters)) == self._estimated_count:
             return []
         self._estimated_count = count
@@ -143,6 +147,7 @@ class Leaf(Agreement):
             self._publish_update((validator,), update)
         if self.progress.start_ms is not None:
             self._publish_task(validator)
+            self._context.changed_leaf_indexes.add(self.leaf_index)
 
     def add_rows(self, validator: int, rows: Rows) -> None:
         """Also compare the row checks that share a seed."""

@@ -8,6 +8,8 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.records import BatchId
 from hearthline.protocol.shards import Shard
 
+UNUSED_CHECK_SEED = "0" * 64  # of an update whose rows the assignee does not check
+
 
 class _Event(msgspec.Struct, frozen=True, tag=True, gc=False):
     """Events are tagged with their class name. Signed input digests hash the literal tags."""
@@ -48,6 +50,11 @@ class UpdateRevealed(_Event, frozen=True):
     def measured_blob(self) -> BlobRef:
         """The file that committees and disputes read."""
         return self.preview or self.blob
+
+    @property
+    def has_row_check(self) -> bool:
+        """Whether the assignee checks rows. If not, it reports its row check as 0."""
+        return self.is_screened and self.check_seed != UNUSED_CHECK_SEED
 
 
 class GradientTask(_Event, frozen=True):

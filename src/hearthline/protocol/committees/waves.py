@@ -149,7 +149,8 @@ class Waves:
         return indexes
 
     def _has_state_changed(self, progress: Progress) -> bool:
-        state = (progress.end_ms, progress.joint_end_ms, progress.extra_grace_ms)
+        ends_ms = (progress.end_ms, progress.joint_end_ms, progress.short_grace_start_ms)
+        state = (*ends_ms, progress.extra_grace_ms)
         previous_state, self._checked_states[progress] = self._checked_states.get(progress), state
         return state != previous_state
 
