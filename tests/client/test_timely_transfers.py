@@ -31,7 +31,7 @@ async def test_timely_transfer_is_neither_cancelled_nor_restarted(monkeypatch, n
             if counts.total() > 10:
                 is_read.set()
             return UploadState(len(DATA) if name == "idle" else 0, True, True)
-        assert b"".join([chunk async for chunk in options["data"]]) == DATA
+        assert await options["data"].as_bytes() == DATA
         await is_read.wait()
         if name == "busy" and counts[name, method] == 1:
             return "receipt"

@@ -1,7 +1,9 @@
 """When the client of a reveal turns to a second node, against scripted nodes."""
 
 import asyncio
+import contextlib
 import math
+import socket
 import time
 
 import pytest
@@ -196,3 +198,42 @@ async def test_client_with_a_slow_uplink_compares_one_other_node_and_stays():
         deadline_s=600,
     )
     assert names == ["a", "b"]
+
+
+async def test_transfer_that_loses_a_comparison_sends_no_further_bytes():
+    """The node `b` reads nothing until then. After a mere close, it would get the whole body."""
+    has_started, is_decided, is_complete = asyncio.Event(), asyncio.Event(), asyncio.Future()
+    probe_names, size = [], 2**18
+
+    async def probe_node(name):
+        probe_names.append(name)
+        if name == "b":
+            await has_started.wait()
+        elif "b" in probe_names and probe_names[-2:] == ["a", "a"]:
+            is_decided.set()
+        return UploadState(len(probe_names) * 10 if name == "a" else 0, True, True)
+
+    async def receive_reveal(reader, writer):
+        with contextlib.closing(writer):
+            if not (await reader.readuntil(b"\r\n\r\n")).startswith(b"PUT /b"):
+                await reader.read()
+                return
+            has_started.set()
+            await is_decided.wait()
+            try:
+                is_complete.set_result(bool(await reader.readexactly(size)))
+            except (ConnectionError, asyncio.IncompleteReadError):
+                is_complete.set_result(False)
+
+    listener = socket.create_server(("127.0.0.1", 0))
+    listener.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+    url = f"http://127.0.0.1:{listener.getsockname()[1]}"
+    async with (
+        await asyncio.start_server(receive_reveal, sock=listener, limit=4096),
+        StorageClient([StorageNode(name, f"{url}/{name}") for name in "ab"]) as client,
+    ):
+        upload = RevealUpload(client, REVEAL, bytes(size), "ab", deadline_s=time.monotonic() + 600)
+        upload._probe_node = probe_node
+        task = asyncio.create_task(upload.obtain_receipt())
+        assert not await asyncio.wait_for(is_complete, 60)
+        task.cancel()

@@ -12,6 +12,7 @@ from dataclasses import dataclass, field
 import aiohttp
 import msgspec
 
+from hearthline.client.abortable_body import AbortableBody
 from hearthline.client.failover import (
     REQUEST_ERRORS,
     FailoverOperation,
@@ -71,6 +72,7 @@ class _Transfer:
     is_silent: bool = False  # the node failed the last probe
     is_complete: bool = False  # the node answered the last probe, and had all bytes
     lacks_log: bool = False  # at the last probe, unlike the next node
+    body: AbortableBody | None = None  # of the pending request
 
 
 class RevealUpload:
@@ -222,7 +224,9 @@ class RevealUpload:
             for task in tasks:
                 if not self._is_irreplaceable(self._transfers[task]):
                     cancel_task(task)
-                    del self._transfers[task]
+                    body = self._transfers.pop(task).body
+                    if body and end_s < math.inf and not best.is_complete:  # it needs the uplink
+                        body.abort_connection()
             if end_s == math.inf or self._claim_comparison(best, end_s):
                 return
 
@@ -353,12 +357,16 @@ class RevealUpload:
             "Content-Length": str(len(self._data) - offset),
             MESSAGE_HEADER: msgspec.json.encode(self._message).decode(),
         }
-        options = {"data": generate_body(), "middlewares": (record_server_timing,)}
-        return await self._transport.send_request(
-            transfer.name,
-            "PUT",
-            f"/v1/reveals?{query}",
-            Signed[Receipt],
-            headers=headers,
-            **options,
-        )
+        transfer.body = AbortableBody(generate_body())  # type: ignore[arg-type]
+        try:
+            return await self._transport.send_request(
+                transfer.name,
+                "PUT",
+                f"/v1/reveals?{query}",
+                Signed[Receipt],
+                headers=headers,
+                data=transfer.body,
+                middlewares=(record_server_timing,),
+            )
+        finally:
+            transfer.body = None
