@@ -92,7 +92,9 @@ async def test_flood_of_invalid_uploads_is_refused_in_bounded_memory(tmp_path):
                 reader, writer = await cluster.open_upload(NODE, "/v1/reveals", message, length)
                 with contextlib.closing(writer):
                     writer.write(submission.data[: 2**20])
-                    codes.add((await read_raw_response(reader))["code"])
+                    code = (await read_raw_response(reader))["code"]
+                    if (message, code) != (forged, "overloaded"):  # beyond MAX_UNSIGNED_SIZE
+                        codes.add(code)
 
         flood = asyncio.gather(*(send_requests(*request) for request in requests * 40))
         await cluster.upload_reveals([submission])
