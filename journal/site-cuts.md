@@ -25,6 +25,12 @@ A failed TCP connection was the other candidate for the evidence. It would misju
 Only staked keys and storage tokens may use the relay, 64 requests at a time each, and it forwards no token. Storage nodes log the peers
 from which they are cut off. No rule uses that; it lets the alerts name the sites instead of the validators.
 
+## Wrong guess
+
+That a probe through a coordinator answers within 1 s. On a machine without spare CPU time it often did not, the check then waited 3 s for its direct probe, and most
+routes took 5-7 s to find. A late answer also dropped a working route. The coordinators are now asked 0.5 s apart without cancelling one another, and only a direct response or
+the log's verdict that the node is down ends a route.
+
 ## Not solved
 
 - With only two sites, and a cut for a whole round, about half of the validators' downloads cross the coordinators' links.

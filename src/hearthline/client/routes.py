@@ -13,9 +13,9 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 
-from hearthline.client.failover import NodeHealth, cancel_task
+from hearthline.client.failover import REQUEST_ERRORS, NodeHealth, cancel_task
 from hearthline.client.retries import SYSTEM_RANDOM
-from hearthline.timing import CHECK_INTERVAL_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
+from hearthline.timing import CHECK_INTERVAL_S, NODE_TIMEOUT_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
 _CONFIRMATION_COUNT = 3  # of probes through a coordinator
 _CONFIRMATION_GAP_S = STALL_TIMEOUT_S / 2  # before each; the direct probe may need a handshake
@@ -36,14 +36,14 @@ class RoutedRequest:
 class RouteTable:
     """The coordinator through which a client reads from each node that is cut off.
 
-    `send_probe` takes a node and a coordinator's URL, or None for the direct route, and returns
-    whether the node answered. `list_neighbors` returns the nodes of a node's site.
+    `send_probe` takes a node and a coordinator's URL, or None for the direct route, and raises
+    unless the node answers. `list_neighbors` returns the nodes of a node's site.
     """
 
     def __init__(
         self,
         health: NodeHealth,
-        send_probe: Callable[[str, str | None], Awaitable[bool]],
+        send_probe: Callable[[str, str | None], Awaitable[None]],
         list_neighbors: Callable[[str], list[str]],
     ) -> None:
         self.list_relay_urls: Callable[[], list[str]] = list
@@ -98,47 +98,64 @@ class RouteTable:
 
     async def _check_routes(self, name: str) -> None:
         """Run while the node is cut off, or a request waits for it."""
-        while self._may_be_cut_off(name):
-            response_count = self._response_counts[name]
-            probe = asyncio.create_task(self._run_probe(name, None, RESEND_TIMEOUT_S))
-            try:
-                if name not in self.relay_urls or self._has_overdue_request(name):
-                    self._set_route(name, await self._find_relay(name, response_count))
-                await probe
-            finally:
-                cancel_task(probe)
-            await asyncio.sleep(CHECK_INTERVAL_S)
-            if not (name in self.relay_urls or self._has_overdue_request(name)):
-                return
-        self._set_route(name, None)
+        probe = asyncio.create_task(self._probe_directly(name))
+        try:
+            while self._may_be_cut_off(name):
+                if name not in self.relay_urls:
+                    await self._detect_cut(name)
+                elif self._has_overdue_request(name):  # its coordinator may have failed
+                    url = await self._find_relay(name, self.relay_urls[name], NODE_TIMEOUT_S)
+                    if url is not None and name in self.relay_urls:
+                        self._set_route(name, url)
+                await asyncio.sleep(CHECK_INTERVAL_S)
+                if not (name in self.relay_urls or self._has_overdue_request(name)):
+                    break
+                if probe.done():
+                    probe = asyncio.create_task(self._probe_directly(name))
+            self._set_route(name, None)
+        finally:
+            cancel_task(probe)
 
-    async def _find_relay(self, name: str, response_count: int) -> str | None:
-        """Return a coordinator that reaches `name`, unless a direct response arrives first."""
-        urls = self.list_relay_urls()
-        urls = SYSTEM_RANDOM.sample(urls, len(urls))
-        urls.sort(key=lambda url: url != self.relay_urls.get(name))
-        answer_count = 0
-        while urls:
-            await asyncio.sleep(_CONFIRMATION_GAP_S)
+    async def _probe_directly(self, name: str) -> None:
+        with contextlib.suppress(*REQUEST_ERRORS):
+            async with asyncio.timeout(RESEND_TIMEOUT_S):
+                await self._send_probe(name, None)
+
+    async def _detect_cut(self, name: str) -> None:
+        """Route `name` through a coordinator that reaches it, unless it answers directly first."""
+        response_count, url, start_s = self._response_counts[name], None, time.monotonic()
+        for index in range(_CONFIRMATION_COUNT):
+            await asyncio.sleep(start_s + _CONFIRMATION_GAP_S - time.monotonic())
             if self._response_counts[name] != response_count:
-                break
-            if not await self._run_probe(name, urls[0], 2 * STALL_TIMEOUT_S):
-                del urls[0]
-            elif (answer_count := answer_count + 1) >= _CONFIRMATION_COUNT:
-                return urls[0] if self._response_counts[name] == response_count else None
-            elif name not in self.relay_urls:  # a cut usually separates whole sites
-                for neighbor in self._list_neighbors(name):
+                return
+            start_s = time.monotonic()
+            if (url := await self._find_relay(name, url, STALL_TIMEOUT_S)) is None:
+                return
+            if index == 0 and self._response_counts[name] == response_count:
+                for neighbor in self._list_neighbors(name):  # a cut usually separates whole sites
                     self.start_check(neighbor)
-        return None
+        if self._response_counts[name] == response_count:
+            self._set_route(name, url)
 
-    async def _run_probe(self, name: str, relay_url: str | None, timeout_s: float) -> bool:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout_s):
-                has_answered = await self._send_probe(name, relay_url)
-            if has_answered and relay_url is None:
-                self.record_response(name)
-            return has_answered
-        return False
+    async def _find_relay(self, name: str, first_url: str | None, delay_s: float) -> str | None:
+        """Return the first coordinator that reaches `name`. Each starts `delay_s` after another."""
+
+        async def probe_relay(index: int, url: str) -> str:
+            await asyncio.sleep(index * delay_s)
+            await asyncio.wait_for(self._send_probe(name, url), RESEND_TIMEOUT_S)
+            return url
+
+        urls = self.list_relay_urls()
+        urls = sorted(SYSTEM_RANDOM.sample(urls, len(urls)), key=lambda url: url != first_url)
+        probes = [asyncio.create_task(probe_relay(*item)) for item in enumerate(urls)]
+        try:
+            for probe in asyncio.as_completed(probes):
+                with contextlib.suppress(*REQUEST_ERRORS):
+                    return await probe
+            return None
+        finally:
+            for task in probes:
+                cancel_task(task)
 
     def _set_route(self, name: str, relay_url: str | None) -> None:
         if relay_url == self.relay_urls.get(name):

@@ -16,7 +16,7 @@ import msgspec
 import numpy as np
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.failover import REQUEST_ERRORS, NodeHealth, NodeRequest
+from hearthline.client.failover import NodeHealth, NodeRequest
 from hearthline.client.retries import SYSTEM_RANDOM
 from hearthline.client.routes import RoutedRequest, RouteTable
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
@@ -173,13 +173,13 @@ class StorageTransport:
         headers = credentials | (headers or {})
         return await self._session.request(method, url + path, headers=headers, **options)
 
-    async def _probe_route(self, name: str, relay_url: str | None) -> bool:
-        with contextlib.suppress(*REQUEST_ERRORS):
-            response = await self._start_request(name, relay_url, "GET", HEALTH_DETAILS_PATH)
-            async with response:
-                await response.read()
-                return response.ok or relay_url is None
-        return False
+    async def _probe_route(self, name: str, relay_url: str | None) -> None:
+        async with await self._start_request(
+            name, relay_url, "GET", HEALTH_DETAILS_PATH
+        ) as response:
+            if relay_url is None:
+                self.routes.record_response(name)
+            await read_response(response)
 
     def _list_neighbors(self, name: str) -> list[str]:
         sites = self.placement.sites
