@@ -14,6 +14,7 @@
   start, and further ones are refused and freed within that read. Signed uploads are read exactly as before.
 - **Second cause:** aiohttp buffered one read of every refused body before it discarded them, and an idle connection kept an unread body.
   With the first part alone, 1,000 oversized commits still added 69 MiB. Both are now discarded on arrival.
+- **Regression:** The coordinators sign the log archive's writes in another header, so they first counted as unsigned, and a flood could have held a round. Found by reading.
 - **Cost:** One more signature check for an upload whose first read is large; not timed.
 - **Limit:** Anybody can sign with a new key. Such uploads count against the limits of unchecked reveals and of the admission queue instead.
 - **Test:** `tests/storage/test_unsigned_uploads.py`

@@ -4,6 +4,8 @@ from pathlib import Path
 
 import pytest
 
+from devtools.simulation import world
+from hearthline.client.log_archive import ARCHIVE_SIGNATURE_HEADER, LOG_ARCHIVE_PATH, ArchiveClient
 from tests.support.storage_cluster import read_raw_response, run_cluster
 
 NODE = "storage-0"
@@ -47,3 +49,21 @@ async def test_memory_of_unsigned_uploads_does_not_grow_with_their_count(
             assert is_head_first or "code" in await read_raw_response(reader)
             writer.close()
         assert read_peak_mib() - initial_mib < 32 + 32 * uses_tls  # with 32 KiB of buffer each
+
+
+async def test_burst_of_unsigned_uploads_displaces_no_write_of_the_log_archive(single_node_cluster):
+    cluster = single_node_cluster
+    options = ArchiveClient(cluster.client, world.SECRET)._build_options("PUT", "invalid-name")
+    header = f"{ARCHIVE_SIGNATURE_HEADER}: {options['headers'][ARCHIVE_SIGNATURE_HEADER]}\r\n"
+    head = (
+        f"PUT {LOG_ARCHIVE_PATH}/invalid-name HTTP/1.1\r\nHost: test\r\nContent-Length: 60000\r\n"
+    )
+    connections = [await cluster.connect_to_node(NODE) for _ in range(300)]
+    cluster.processes.pause_node(NODE)
+    for index, (_, writer) in enumerate(connections):
+        writer.write(f"{head}{header * (index % 50 == 49)}\r\n".encode() + bytes(60_000))
+    cluster.processes.resume_node(NODE)
+    codes = [(await read_raw_response(reader))["code"] for reader, _ in connections]
+    for _, writer in connections:
+        writer.close()
+    assert set(codes[49::50]) == {"malformed"}  # the name is checked after the signature

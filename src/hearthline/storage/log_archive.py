@@ -2,11 +2,12 @@
 
 import asyncio
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from functools import partial
 
 import msgspec
 from aiohttp import web
+from yarl import URL
 
 from hearthline import service
 from hearthline.client.concurrency import Notifier
@@ -154,17 +155,18 @@ class LogArchiveService:
             self._is_mirror_slow = True
         return service.encode_response(None)
 
-    def _check_signature(self, request: web.Request) -> None:
-        name = request.match_info.get("name", "")
-        body = ArchiveRequest(request.method, name, _get_digest(request))
+    def is_signed(self, method: str, url: URL, headers: Mapping[str, str]) -> bool:
+        """Return whether the holder of the pool's secret has signed a request."""
+        name = url.path.removeprefix(LOG_ARCHIVE_PATH).removeprefix("/")
+        body = ArchiveRequest(method, name, url.query.get("body_digest", ""))
         try:
-            signature = msgspec.convert(request.headers.get(ARCHIVE_SIGNATURE_HEADER), Signature)
-            is_valid = is_signature_valid(
-                "", Signed(body, self._context.genesis.pool_key, signature)
-            )
+            signature = msgspec.convert(headers.get(ARCHIVE_SIGNATURE_HEADER), Signature)
+            return is_signature_valid("", Signed(body, self._context.genesis.pool_key, signature))
         except (msgspec.ValidationError, UnicodeError):
-            is_valid = False
-        if not is_valid:
+            return False
+
+    def _check_signature(self, request: web.Request) -> None:
+        if not self.is_signed(request.method, request.rel_url, request.headers):
             message = f"the request is not signed with the secret of pool {self._context.pool_id}"
             raise RefusedError(ErrorCode.UNAUTHORIZED, message)
 

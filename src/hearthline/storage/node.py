@@ -231,12 +231,14 @@ class StorageServer:
                 tasks.create_task(self._archiver.delete_expired_rounds())
 
     def is_signed(self, head: RawRequestMessage) -> bool:
-        """Return whether `head` has the peer token, or the signed message of an upload."""
+        """Return whether `head` has the peer token, or the signature of an upload."""
         message_type = Signed[SumClaim] if head.url.path == "/v1/sums" else Signed[Reveal]
         with contextlib.suppress(RefusedError):
             self._context.check_signature(_read_header_message(head, message_type))
             return True
-        return self._is_peer(head)
+        return self._is_peer(head) or self._log_archive.is_signed(
+            head.method, head.url, head.headers
+        )
 
     def _is_peer(self, request: web.Request | RawRequestMessage) -> bool:
         token = self._context.peers.peer_token
