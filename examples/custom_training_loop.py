@@ -10,7 +10,7 @@ import logging
 import torch
 from peft import PeftModel
 
-from hearthline.worker.api import TrainingRound, join_pool
+from hearthline.worker.api import JobChangedError, TrainingRound, join_pool
 
 
 def train_with_adamw(model: PeftModel, training_round: TrainingRound, learning_rate: float) -> int:
@@ -29,7 +29,11 @@ async def train_rounds(url: str, directory: str, round_count: int) -> None:
     async with join_pool(url, directory) as worker:
         model = worker.load_peft_model()
         for _ in range(round_count):
-            training_round = await worker.wait_for_round()
+            try:
+                training_round = await worker.wait_for_round()
+            except JobChangedError:  # the pool has another base model or rank
+                model = worker.load_peft_model()
+                training_round = await worker.wait_for_round()
             if training_round.opening.procedure.mode == "open":
                 proof = train_with_adamw(model, training_round, worker.spec.learning_rate)
                 update = training_round.compute_update(model)

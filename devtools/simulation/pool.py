@@ -14,7 +14,7 @@ from hearthline.bench.coalition.view import Coalition, CoalitionView
 from hearthline.protocol import entries
 from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.committees.costs import count_replay_tokens
-from hearthline.protocol.crypto import PublicKey, Seed, derive_seed
+from hearthline.protocol.crypto import PublicKey, Seed, derive_round_seed
 from hearthline.protocol.genesis import ModelSpec, StorageNode
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
@@ -204,7 +204,9 @@ class SimulatedPool:
         opening = machine.get_opening()
         assert opening is not None, machine.get_status().waiting_for
         events.run_until(machine.time_ms)
-        round_seed = derive_seed(self.secret, "round", opening.round_number)
+        round_seed = derive_round_seed(
+            self.secret, "round", opening.job_number, opening.round_number
+        )
         self._context = RoundContext(
             machine.pool_id,
             machine.spec,

@@ -430,3 +430,17 @@ async def test_open_page_drops_the_rounds_that_a_restore_lost(cluster, page):
     await expect(page.locator("#rounds")).to_contain_text("No round is final yet")
     await open_fragment(page, "round/40")
     await expect(page.locator("#detail")).to_contain_text("Round 40 was lost in a restore")
+
+
+async def test_dashboard_shows_the_job_and_only_its_losses(cluster, page):
+    header, client = await cluster.run_round(), cluster.client
+    await expect(page.locator("#pool")).to_contain_text("simulated · job 1")
+    await expect(page.locator("#loss-values")).to_contain_text("before round")
+    job, parameters = await client.get_job(1), await client.get_parameters()
+    reference = cluster.pool.genesis.configuration.reference
+    job = replace(job, number=2, model=replace(job.model, name="other"), reference=reference)
+    await client.append_entries([entries.StartJob(job, parameters, parameters, (0,))])
+    await expect(page.locator("#pool")).to_contain_text("other · job 2")
+    await expect(page.locator("#loss-values")).not_to_contain_text("before round")
+    await open_fragment(page, f"round/{header.round_number}")
+    await expect(find_value(page.locator("#detail"), "Job")).to_have_text("1")

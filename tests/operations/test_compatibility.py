@@ -19,11 +19,14 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import build_settlement, summarize_settlement
 from hearthline.worker.connection import check_statement
 from tests.support.fixtures import extract_fixture
+from tests.support.jobs import create_other_model, write_chats
 from tests.support.live_pool import run_command
+from tests.support.liveness import wait_until
 from tests.support.operations import (
     call_pool,
     invoke_command,
     invoke_json,
+    run_round,
     run_training_round,
     wait_for_storage,
 )
@@ -210,6 +213,36 @@ def test_stored_pool_verifies_and_vests_its_pending_pay(tmp_path, release):
             run_training_round(pool)
         results = invoke_json("verify", url, "--first-round=1")
         assert all(result["is_model_checked"] for result in results)
+
+
+def test_stored_pool_is_job_1_and_its_pay_is_audited_in_job_2(tmp_path):
+    pool = PoolDirectory(extract_fixture("pool-0.4.0", tmp_path) / "pool")
+    with LocalPool(pool) as nodes:
+        start_servers(nodes)
+        url, data_path = nodes.urls[0], write_chats(tmp_path / "chats.jsonl", 1)
+        command = (
+            "pool",
+            "start-job",
+            pool.path,
+            "--model",
+            create_other_model(tmp_path / "other"),
+        )
+        command += ("--data", data_path, "--rank=2", "--shard-sequence-count=16")
+        with pytest.raises(HearthlineError, match="pool upgrade"):
+            invoke_json(*command)
+        invoke_json("pool", "upgrade", pool.path)
+        assert invoke_json("status", url)["job"]["number"] == 1
+        assert invoke_json(*command)["job_number"] == 2
+        for name in pool.list_node_names("validator"):
+            nodes.start_validator(name)
+        for name in pool.list_node_names("validator"):
+            wait_until(lambda name=name: "self-test passed" in nodes.get_log_path(name).read_text())
+        for _ in range(30):
+            if audits := run_round(pool).body.audits:
+                break
+        assert audits and all(audit.is_passed for audit in audits)
+        results = invoke_json("verify", url, "--first-round=1")
+        assert (results[0]["job_number"], results[-1]["job_number"]) == (1, 2)
 
 
 def test_upgrade_of_a_restored_backup_keeps_lost_payments_and_honors_update_rms(tmp_path):

@@ -52,10 +52,10 @@ def run_connected(
 
 def lock_config(pool_path: Path) -> AbstractContextManager[object]:
     """Wait until no other command changes pool.toml, and exclude them until the context ends."""
-    from hearthline.pool.directory import PoolDirectory
+    from hearthline.pool.directory import CONFIG_LOCK_FILE, PoolDirectory
     from hearthline.pool.files import acquire_lock
 
-    return acquire_lock(PoolDirectory(pool_path).path / "config.lock")
+    return acquire_lock(PoolDirectory(pool_path).path / CONFIG_LOCK_FILE)
 
 
 def change_config(

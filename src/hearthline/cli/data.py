@@ -23,14 +23,7 @@ def add_pool_data(
     text_unit: data_options.TextUnitOption = None,
     chat_template: data_options.ChatTemplateOption = None,
     held_out_percent: data_options.HeldOutOption = None,
-    is_never_added: Annotated[
-        bool,
-        typer.Option(
-            "--never-added",
-            help="Required after a restore that may have lost additions: the pool never had any "
-            "of the text that it does not recognize.",
-        ),
-    ] = False,
+    is_never_added: data_options.NeverAddedOption = False,
     as_json: JsonOption = False,
 ) -> None:
     """Add new documents, which become public.

@@ -1,4 +1,4 @@
-"""Options that `init` and `pool add-data` share."""
+"""Options that `init`, `pool add-data` and `pool start-job` share."""
 
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated, Any, Literal
@@ -39,6 +39,14 @@ HeldOutOption = Annotated[
         max=90,
         help="Share of the tokens that is held out for scoring.  [default: for init 10, or up to "
         "25 of a small corpus; then the same]",
+    ),
+]
+NeverAddedOption = Annotated[
+    bool,
+    typer.Option(
+        "--never-added",
+        help="Required after a restore that may have lost additions: the pool never had any "
+        "of the text that it does not recognize.",
     ),
 ]
 ChatTemplateOption = Annotated[

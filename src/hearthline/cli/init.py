@@ -7,7 +7,7 @@ from typing import TYPE_CHECKING, Annotated
 
 import typer
 
-from hearthline.cli import data_options
+from hearthline.cli import data_options, job_options
 from hearthline.cli.options import JsonOption, parse_digest
 from hearthline.cli.output import print_fields, print_json
 
@@ -22,45 +22,22 @@ _NODES_METAVAR = "COUNT|URLS"
 
 def initialize_pool(
     pool_path: Annotated[Path, typer.Argument(metavar="POOL", help="The directory to create.")],
-    model: Annotated[
-        str,
-        typer.Option(help="Hugging Face name or directory of a causal LM, or stand-in, or tiny."),
-    ] = "stand-in",
-    revision: Annotated[
-        str | None, typer.Option(help="Branch, tag or commit of a hub model.  [default: main]")
-    ] = None,
-    data: Annotated[
-        list[Path] | None,
-        typer.Option(
-            help="A text, JSON, CSV, Parquet or Arrow file, a directory of them, or a hub data "
-            "set. Repeatable.  "
-            "[default on loopback: the Python standard library]"
-        ),
-    ] = None,
+    model: job_options.ModelOption = "stand-in",
+    revision: job_options.RevisionOption = None,
+    data: job_options.DataOption = None,
     fields: data_options.FieldOption = None,
     answer_field: data_options.AnswerFieldOption = None,
     text_unit: data_options.TextUnitOption = None,
     chat_template: data_options.ChatTemplateOption = None,
     held_out_percent: data_options.HeldOutOption = None,
-    rank: Annotated[int | None, typer.Option(min=1, help="LoRA rank.")] = None,
-    alpha: Annotated[int | None, typer.Option(min=1, help="LoRA alpha.  [default: rank]")] = None,
-    target_modules: Annotated[
-        str | None, typer.Option(help="Comma-separated layer names.  [default: all linear layers]")
-    ] = None,
-    sequence_length: Annotated[
-        int | None,
-        typer.Option(min=2, help="Tokens per sequence.  [default: fits the conversations]"),
-    ] = None,
-    batch_sequence_count: Annotated[
-        int | None, typer.Option(min=1, help="Sequences per held-out batch.")
-    ] = None,
-    shard_sequence_count: Annotated[
-        int | None, typer.Option(min=1, help="Sequences that a worker trains on per round.")
-    ] = None,
-    training_batch_size: Annotated[
-        int | None, typer.Option(min=1, help="Sequences per optimizer step.")
-    ] = None,
-    learning_rate: Annotated[float | None, typer.Option(help="Workers' learning rate.")] = None,
+    rank: job_options.RankOption = None,
+    alpha: job_options.AlphaOption = None,
+    target_modules: job_options.TargetModulesOption = None,
+    sequence_length: job_options.SequenceLengthOption = None,
+    batch_sequence_count: job_options.BatchSequenceCountOption = None,
+    shard_sequence_count: job_options.ShardSequenceCountOption = None,
+    training_batch_size: job_options.TrainingBatchSizeOption = None,
+    learning_rate: job_options.LearningRateOption = None,
     coordinators: Annotated[
         str,
         typer.Option(metavar=_NODES_METAVAR, help="A count on loopback, or comma-separated URLs."),
@@ -84,10 +61,7 @@ def initialize_pool(
         list[str] | None,
         typer.Option(help="A reference worker's public key. Repeatable.  [default: generate 3]"),
     ] = None,
-    assignments: Annotated[
-        list[str] | None,
-        typer.Option("--set", metavar="NAME=VALUE", help="Set a parameter. Repeatable."),
-    ] = None,
+    assignments: job_options.AssignmentsOption = None,
     as_json: JsonOption = False,
 ) -> None:
     """Create a pool from a base model and your data.
@@ -97,29 +71,12 @@ def initialize_pool(
     validator_keys = [parse_digest(key, "--validator-key") for key in validator_key or ()]
     reference_keys = [parse_digest(key, "--reference-key") for key in reference_key or ()]
     config = _build_config(coordinators, storage, ca_file, allow_cleartext, assignments or [])
-    if data:
-        typer.echo(data_options.PUBLICITY_NOTICE, err=True)
-    elif config.remote_urls:
-        raise typer.BadParameter(
-            f"it is required for a pool at {config.remote_urls[0]}: the default corpus is public, "
-            "so workers could train on its held-out text",
-            param_hint="--data",
-        )
+    job_options.check_data_option(data, config)
 
     from hearthline.model.corpus.options import CorpusOptions, DataReport
     from hearthline.operations.init import create_pool
     from hearthline.pool.config_editing import list_assigned_names
 
-    overrides = {
-        "rank": rank,
-        "alpha": alpha or rank,
-        "target_modules": tuple(_split_list(target_modules)) if target_modules else None,
-        "sequence_length": sequence_length,
-        "batch_sequence_count": batch_sequence_count,
-        "shard_sequence_count": shard_sequence_count,
-        "training_batch_size": training_batch_size,
-        "learning_rate": learning_rate,
-    }
     report = DataReport()
     pool = create_pool(
         pool_path,
@@ -130,7 +87,16 @@ def initialize_pool(
         validator_count=validators,
         validator_keys=validator_keys,
         reference_keys=reference_keys,
-        model_options={name: value for name, value in overrides.items() if value is not None},
+        model_options=job_options.collect_model_options(
+            rank,
+            alpha,
+            target_modules,
+            sequence_length,
+            batch_sequence_count,
+            shard_sequence_count,
+            training_batch_size,
+            learning_rate,
+        ),
         corpus_options=CorpusOptions(
             **data_options.collect_overrides(fields, answer_field, text_unit, held_out_percent)
         ),
@@ -142,13 +108,9 @@ def initialize_pool(
     _print_summary(pool, report, as_json)
 
 
-def _split_list(text: str) -> list[str]:
-    return text.replace(",", " ").split()
-
-
 def _parse_nodes(text: str, option: str) -> tuple[int, list[str]]:
     """Return the node count and the URLs, if any, in the value `text` of `option`."""
-    urls = [] if text.isdecimal() else _split_list(text)
+    urls = [] if text.isdecimal() else job_options.split_list(text)
     count = int(text) if text.isdecimal() else len(urls)
     if not 1 <= count <= 1000:
         raise typer.BadParameter(f"expected 1 to 1000 nodes, got {count}", param_hint=option)

@@ -12,6 +12,7 @@ from hearthline.cli import (
     demo,
     export,
     init,
+    jobs,
     nodes,
     payouts,
     plan,
@@ -71,6 +72,7 @@ app.command("balances")(payouts.show_balances)
 app.command("settlement")(payouts.export_settlement)
 app.command("settle")(payouts.settle_rewards)
 pool.app.command("restore")(restore.restore_stopped_pool)
+pool.app.command("start-job")(jobs.start_pool_job)
 pool.app.command("add-data")(data.add_pool_data)
 pool.app.command("list-data")(data.list_pool_data)
 pool.app.command("withdraw-data")(data.withdraw_pool_data)

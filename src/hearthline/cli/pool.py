@@ -25,10 +25,11 @@ app = typer.Typer(help="Administer a pool.", no_args_is_help=True, rich_markup_m
 
 def print_changes(changes: list["Change"], as_json: bool) -> None:
     """Print one line per changed setting."""
-    print_result(changes, "\n".join(map(_format_change, changes)) or "No changes.", as_json)
+    print_result(changes, "\n".join(map(format_change, changes)) or "No changes.", as_json)
 
 
-def _format_change(change: "Change") -> str:
+def format_change(change: "Change") -> str:
+    """Return one line with the old and the new value."""
     return f"{change.name}: {change.old} -> {change.new}"
 
 
@@ -61,7 +62,7 @@ def upgrade_protocol(
         pool_path,
         lambda connection, pool: upgrade_pool(connection, pool, assignments or [], print_note),
     )
-    lines = [*map(_format_change, result.changes), *result.notes]
+    lines = [*map(format_change, result.changes), *result.notes]
     print_result(result, "\n".join(lines), as_json)
 
 

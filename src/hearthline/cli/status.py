@@ -10,6 +10,7 @@ from hearthline.timing import REQUEST_TIMEOUT_S
 if TYPE_CHECKING:
     from hearthline.client.coordinator import CoordinatorClient
     from hearthline.client.wire import Evaluation
+    from hearthline.protocol.genesis import Job
     from hearthline.protocol.records import Extension, PoolInfo, RoundHeader, RoundOpening, Status
 
 _EVALUATION_ROUND_COUNT = 10
@@ -92,6 +93,29 @@ def describe_evaluation(evaluation: "Evaluation", headers: "list[RoundHeader]") 
     return "; it was ".join([latest, *earlier[:1]])
 
 
+def _describe_job(job: "Job", status: "Status") -> str:
+    text = f"{job.number}, rank {job.model.rank}"
+    if status.next_job_number > job.number:
+        text += f"; job {status.next_job_number} starts with the next round"
+    return text
+
+
+def _describe_job_loss(state: "_State") -> str:
+    """Each job has its own evaluation set, so only its own rounds are comparable."""
+    from msgspec.structs import replace
+
+    evaluation, status = state.evaluation, state.status
+    headers = [header for header in state.headers if header.job_number == status.job_number]
+    if (
+        evaluation.model_digest != status.model.digest
+        and status.next_job_number > status.job_number
+    ):
+        evaluation = replace(evaluation, loss=None)
+    if evaluation.model_digest == state.job.initial_model.digest and not headers:
+        evaluation = replace(evaluation, round_number=0)
+    return describe_evaluation(evaluation, headers)
+
+
 def _describe_spending(status: "Status", total_budget: int) -> str:
     budget = f" of {total_budget:,}" if total_budget else " (no total_budget)"
     return f"{status.spent_amount:,}{budget}; {status.pending_amount:,} of it awaits audits"
@@ -129,6 +153,7 @@ class _State(NamedTuple):
     warnings: list[str]
     evaluation: "Evaluation"
     notes: list[str]
+    job: "Job"  # of `status`
 
 
 async def _check_shards(client: "CoordinatorClient", header: "RoundHeader") -> list[str]:
@@ -182,6 +207,7 @@ async def _fetch_state(client: "CoordinatorClient") -> _State:
         errors + (await _check_shards(client, headers[-1]) if headers else []),
         await client.get_evaluation(),
         [alert["message"] for alert in alerts if alert["severity"] == "info"],
+        await client.get_named_job(status, pool.first_job),
     )
 
 
@@ -196,12 +222,17 @@ def show_status(
     state = query_pool(url, timeout_s, _fetch_state)
     pool, status, headers, opening, health, storage_health, total_budget, warnings, *_ = state
     header = headers[-1] if headers else None
-    warnings += list_scoring_warnings(pool.genesis.model, opening) if opening else []
+    job, opening = (
+        state.job,
+        opening if opening and opening.job_number == status.job_number else None,
+    )
+    warnings += list_scoring_warnings(job.model, opening) if opening else []
     warnings += filter(None, [status.audit_warning, describe_fallback(header) if header else None])
     if as_json:
         print_json(
             {
                 "pool_id": pool.pool_id,
+                "job": {"number": job.number, "model": job.model.name, "rank": job.model.rank},
                 "status": status,
                 "last_final": header,
                 "evaluation": state.evaluation,
@@ -218,7 +249,8 @@ def show_status(
     print_fields(
         {
             "Pool": pool.pool_id,
-            "Model": pool.genesis.model.name,
+            "Job": _describe_job(job, status),
+            "Model": job.model.name,
             "State": describe_round(status),
             "Waiting for": status.waiting_for,
             "Overdue": _describe_remedy(status) if status.is_overdue else None,
@@ -228,7 +260,7 @@ def show_status(
             "Training": opening and _describe_training(opening),
             "Fallback": _describe_fallback(opening, status),
             "Last final": header and _describe_header(header),
-            "Evaluation loss": describe_evaluation(state.evaluation, headers),
+            "Evaluation loss": _describe_job_loss(state),
             "Spent": _describe_spending(status, total_budget) if pool.replay_test else None,
             "Deferred": _describe_deferred_pay(status, header),
             "Lost in restores": ", ".join(f"rounds {a}-{b}" for a, b in status.lost_rounds) or None,

@@ -64,7 +64,8 @@ def _print_result(result: "VerificationResult") -> None:
         outcome = f"verified; {result.accepted_count:,} updates give model {result.model_digest}"
     else:
         outcome = "record verified; model not recomputed"
-    typer.echo(f"Round {result.round_number}: {outcome}")
+    job = f" (job {result.job_number})" if result.job_number > 1 else ""
+    typer.echo(f"Round {result.round_number}{job}: {outcome}")
     if not result.problems and result.protocol_version > 1:
         pending = "" if result.pending_amount is None else f"; {result.pending_amount:,} pending"
         others = f", {result.refunded_amount:,} refunded" if result.refunded_amount else ""

@@ -9,12 +9,11 @@ from typing import Any
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.client.assets import link_base_directory
 from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.operations.administration import Forecast, fetch_forecast
 from hearthline.operations.connection import PoolClients, archive_directory
 from hearthline.operations.progress import ProgressReporter
-from hearthline.pool.directory import CHAT_TEMPLATE_FILE, DATA_LOCK_FILE, PoolDirectory
+from hearthline.pool.directory import DATA_LOCK_FILE, PoolDirectory
 from hearthline.pool.files import check_stored_file, lock_file
 from hearthline.pool.row_tree import write_row_tree
 from hearthline.pool.segments import (
@@ -23,17 +22,18 @@ from hearthline.pool.segments import (
     find_segment_record,
     get_record_path,
     has_segment_files,
+    list_job_segments,
     list_numbered_segments,
     mark_segment_withdrawn,
     mark_segments_logged,
     read_segment_records,
     write_segment_record,
 )
-from hearthline.protocol.arithmetic.tensors import decode_tokens
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import AddData, WithdrawData
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.protocol.genesis import DataSegment, RowTree
-from hearthline.protocol.records import Phase
+from hearthline.protocol.genesis import DataSegment, Job, RowTree
+from hearthline.protocol.records import JobProgress, Phase
 
 
 class DataAddition(msgspec.Struct, frozen=True):
@@ -66,7 +66,8 @@ async def add_data(
     """
     options, report = CorpusOptions(**overrides), DataReport()
     async with lock_file(pool.path / DATA_LOCK_FILE):
-        logged = await connection.coordinator.get_segments()
+        jobs = await connection.coordinator.list_job_progress()
+        job, logged = await connection.coordinator.get_job(len(jobs)), jobs[-1].data
         mark_segments_logged(pool.path, logged)
         await _withdraw_lost_segments(connection, pool, logged, report)
         records = read_segment_records(pool.path, logged)
@@ -85,6 +86,9 @@ async def add_data(
             segments += await asyncio.to_thread(
                 _build_segments,
                 pool,
+                job,
+                list_private_batch_counts(jobs),
+                (await connection.coordinator.get_parameters()).reuse_held_out,
                 records,
                 [record for record in unlogged if record.publication != "complete"],
                 await _fetch_open_segments(connection),
@@ -101,7 +105,7 @@ async def add_data(
             for record in records
             if record.is_withdrawal_lost and report.duplicate_count
         )
-        segments = [await _publish_segment(connection, pool, segment) for segment in segments]
+        segments = [await _publish_segment(connection, pool, job, segment) for segment in segments]
         await archive_directory(connection, pool)
     forecast = await fetch_forecast(connection)
     return DataAddition(segments, report.document_count, report.duplicate_count, forecast, report)
@@ -137,7 +141,7 @@ async def _withdraw_lost_segments(
 def _find_unlogged_record(
     pool: PoolDirectory, logged: Sequence[DataSegment], segment_index: int
 ) -> SegmentRecord | None:
-    records = read_segment_records(pool.path, ())
+    records = list_job_segments(pool.path, logged)
     digests = {segment.held_out_digest for segment in logged}
     unlogged = (record for record in records if record.segment.held_out_digest not in digests)
     return next((record for record in unlogged if record.segment_index == segment_index), None)
@@ -156,7 +160,8 @@ async def withdraw_data(
     A segment that is built but not in the log is discarded, so that `add-data` never publishes it.
     """
     async with lock_file(pool.path / DATA_LOCK_FILE):
-        logged = await connection.coordinator.get_segments()
+        latest = (await connection.coordinator.list_job_progress())[-1]
+        logged = latest.data
         segments = list_numbered_segments(pool.path, logged)
         if 0 <= segment_index < len(segments):
             segment = segments[segment_index]
@@ -176,7 +181,7 @@ async def withdraw_data(
             start = await _fetch_withdrawal_start(connection, logged_index)
             if record := find_segment_record(pool.path, segment):
                 write_segment_record(pool.path, replace(record, withdrawal_start=start))
-            await connection.append_entry(WithdrawData(logged_index))
+            await connection.append_entry(WithdrawData(logged_index, latest.number))
         record = find_segment_record(pool.path, segment)
         if record and record.is_withdrawal_lost:
             write_segment_record(pool.path, replace(record, is_withdrawal_lost=False))
@@ -225,7 +230,7 @@ async def publish_row_trees(connection: PoolClients, pool: PoolDirectory) -> tup
         if not path.exists():
             await connection.storage.download_blob(segment.training, path)
         await asyncio.to_thread(check_stored_file, path)
-        trees.append(await _publish_row_tree(connection, pool, segment))
+        trees.append(await _publish_row_tree(connection, pool, pool.first_job, segment))
     return tuple(trees)
 
 
@@ -250,8 +255,20 @@ def _inherit_options(records: Sequence[SegmentRecord], options: CorpusOptions) -
     return options
 
 
+def list_private_batch_counts(jobs: Sequence[JobProgress]) -> dict[Digest, int]:
+    """Return how many of its last batches no round has taken, by each `held_out_root` of `jobs`."""
+    return {
+        segment.held_out_root: count
+        for job in jobs
+        for segment, count in zip(job.data, job.private_batch_counts, strict=True)
+    }
+
+
 def _build_segments(
     pool: PoolDirectory,
+    job: Job,
+    private_counts: Mapping[Digest, int],
+    may_reuse: bool,
     records: Sequence[SegmentRecord],
     pending_records: Sequence[SegmentRecord],
     open_segments: Sequence[DataSegment],
@@ -265,27 +282,30 @@ def _build_segments(
     """Return the new segment, or none if the pool has every document in `paths`."""
     # These import transformers, which takes seconds.
     from hearthline.model.corpus.builder import NoNewDocumentsError, SegmentBuilder, SegmentPlan
+    from hearthline.model.corpus.other_jobs import (
+        OtherJobs,
+        load_job_tokenizer,
+        read_evaluation_set,
+    )
     from hearthline.model.corpus.sources import list_sources
-    from hearthline.model.corpus.tokenizer import CorpusTokenizer
 
     inherited = _inherit_options(records, options)
     # Only an explicit --text-unit confirms that a file may be published whole.
     sources = list_sources(paths, replace(inherited, text_unit=options.text_unit), report)
-    spec, template_path = pool.genesis.model, pool.path / CHAT_TEMPLATE_FILE
-    if chat_template is None and template_path.exists():
-        chat_template = template_path.read_text(encoding="utf-8")
-    row_count, length = spec.batch_sequence_count, spec.sequence_length
-    evaluation_set = (pool.public_directory / pool.genesis.evaluation_set.digest).read_bytes()
+    row_count, length = job.model.batch_sequence_count, job.model.sequence_length
     builder = SegmentBuilder(
         pool.path,
         pool.secret,
-        CorpusTokenizer(link_base_directory(spec, pool.public_directory), chat_template),
+        load_job_tokenizer(pool, job, chat_template),
         SegmentPlan(batch_sequence_count=row_count, sequence_length=length),
         report,
         records=records,
         pending_records=pending_records,
         open_segments=open_segments,
-        evaluation_batches=[decode_tokens(row_count, length, evaluation_set)],
+        other_jobs=OtherJobs(
+            pool, [records[0].job_id], lambda _: private_counts, may_reuse=may_reuse
+        ),
+        evaluation_batches=[read_evaluation_set(pool, job)],
         report_progress=ProgressReporter("Tokenizing", report_progress).report_share,
         report_line=report_progress,
         may_be_public=may_be_public,
@@ -299,8 +319,18 @@ def _build_segments(
 
 
 async def _publish_segment(
-    connection: PoolClients, pool: PoolDirectory, segment: DataSegment
+    connection: PoolClients, pool: PoolDirectory, job: Job, segment: DataSegment
 ) -> DataSegment:
+    segment = await upload_segment(connection, pool, job, segment)
+    await connection.append_entry(AddData(segment, job.number))
+    mark_segments_logged(pool.path, [segment])
+    return segment
+
+
+async def upload_segment(
+    connection: PoolClients, pool: PoolDirectory, job: Job, segment: DataSegment
+) -> DataSegment:
+    """Archive the record of `segment`, upload its files, and return it with its row tree."""
     held_out_path = pool.held_out_directory / segment.held_out_digest
     training_path = pool.public_directory / segment.training.digest
     for path in (held_out_path, training_path):
@@ -309,16 +339,13 @@ async def _publish_segment(
     await archive_directory(connection, pool, get_record_path(pool.path, segment))
     await connection.coordinator.upload_held_out(held_out_path)
     await connection.storage.upload_public_file(training_path)
-    segment = replace(segment, row_tree=await _publish_row_tree(connection, pool, segment))
-    await connection.append_entry(AddData(segment))
-    mark_segments_logged(pool.path, [segment])
-    return segment
+    return replace(segment, row_tree=await _publish_row_tree(connection, pool, job, segment))
 
 
 async def _publish_row_tree(
-    connection: PoolClients, pool: PoolDirectory, segment: DataSegment
+    connection: PoolClients, pool: PoolDirectory, job: Job, segment: DataSegment
 ) -> RowTree:
-    directory, length = pool.public_directory, pool.genesis.model.sequence_length
+    directory, length = pool.public_directory, job.model.sequence_length
     tree = segment.row_tree
     if tree is None or not (directory / tree.nodes.digest).exists():
         tree = await asyncio.to_thread(write_row_tree, directory, segment, length)

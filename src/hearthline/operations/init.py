@@ -13,6 +13,7 @@ from hearthline.coordinator.addresses import compile_address_pattern
 from hearthline.model.calibration import calibrate_model
 from hearthline.model.corpus.builder import BuiltSegment, SegmentBuilder, SegmentPlan
 from hearthline.model.corpus.options import CorpusOptions, DataReport
+from hearthline.model.corpus.other_jobs import OtherJobs
 from hearthline.model.corpus.sources import PUBLIC_CORPUS_NOTE, Source, list_sources
 from hearthline.model.corpus.tokenizer import CorpusTokenizer
 from hearthline.model.presets import ModelOptions, get_default_options
@@ -93,12 +94,10 @@ def create_pool(
     `data_report` receives what was kept and dropped.
     """
     corpus_options, report = corpus_options or CorpusOptions(), data_report or DataReport()
-    sources = list_sources(data or list_pool_files(), corpus_options, report)
-    if not data:
-        report.notes.append(f"The built-in corpus {PUBLIC_CORPUS_NOTE}")
+    sources = list_job_sources(data, corpus_options, report)
     parameters = config.parameters
     compile_address_pattern(parameters.payout_address_pattern)
-    fixed_names = {*fixed_parameters, *_list_changed_names(parameters)}
+    fixed_names = {*fixed_parameters, *list_changed_names(parameters)}
     if evaluation_time_ms:
         parameters = replace(parameters, evaluation_time_ms=evaluation_time_ms)
         fixed_names.add("evaluation_time_ms")
@@ -149,6 +148,16 @@ def create_pool(
     return PoolDirectory(path)
 
 
+def list_job_sources(
+    data: Sequence[Path], options: CorpusOptions, report: DataReport
+) -> list[Source]:
+    """Return the sources in `data`, or else those of the built-in corpus."""
+    sources = list_sources(data or list_pool_files(), options, report)
+    if not data:
+        report.notes.append(f"The built-in corpus {PUBLIC_CORPUS_NOTE}")
+    return sources
+
+
 def build_job(
     path: Path,
     secret: bytes,
@@ -158,6 +167,7 @@ def build_job(
     validator_count: int,
     report: DataReport,
     report_progress: Callable[[str], None],
+    other_jobs: OtherJobs | None = None,
 ) -> tuple[Job, Parameters]:
     """Write a job's files into the pool directory `path`, and fit `parameters` to the job."""
     model, sources, corpus_options, model_options, revision, chat_template, fixed_parameters = (
@@ -183,7 +193,7 @@ def build_job(
         is_batch_size_fixed="batch_sequence_count" in (model_options or ()),
         min_batch_count=2 * round_count,
     )
-    built = builder.build_data(sources, corpus_options, plan, report)
+    built = builder.build_data(sources, corpus_options, plan, report, other_jobs)
     if "gradient_batch_count" not in fixed_names:
         batch_count = built.segment.held_out_batch_count
         parameters = fit_gradient_batch_count(
@@ -196,7 +206,8 @@ def build_job(
     return builder.build_job(built, options, parameters, validator_count, fixed_names)
 
 
-def _list_changed_names(parameters: Parameters) -> list[str]:
+def list_changed_names(parameters: Parameters) -> list[str]:
+    """Return the names of the `parameters` that differ from their defaults."""
     values, defaults = (asdict(item) | asdict(item.scoring) for item in (parameters, Parameters()))
     return [name for name, value in values.items() if value != defaults[name]]
 
@@ -346,12 +357,19 @@ class _JobBuilder:
         options: CorpusOptions,
         plan: SegmentPlan,
         report: DataReport,
+        other_jobs: OtherJobs | None,
     ) -> BuiltSegment:
         """Write the first data segment."""
         tokenizer = CorpusTokenizer(self._base_directory)
         report_share = ProgressReporter("Tokenizing", self._report_progress).report_share
         builder = SegmentBuilder(
-            self._path, self._secret, tokenizer, plan, report, report_progress=report_share
+            self._path,
+            self._secret,
+            tokenizer,
+            plan,
+            report,
+            other_jobs=other_jobs,
+            report_progress=report_share,
         )
         built = builder.build_segment(sources, options)
         for line in report.list_lines():

@@ -37,6 +37,7 @@ from hearthline.pool import files, segments
 from hearthline.pool.config import PoolConfig, convert_config, get_configured_name, write_config
 from hearthline.pool.config_editing import write_token_version
 from hearthline.pool.directory import PoolDirectory, read_secret
+from hearthline.pool.jobs import read_job_records
 from hearthline.pool.keys import load_key
 from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY, UNREPORTED_SUFFIX
@@ -138,7 +139,9 @@ async def _attempt_restore(pool_path: Path, options: RestoreOptions) -> RestoreR
             if archived and history.is_complete:
                 if not await search.write_fence(compute_fence(archived.progress)):
                     raise _ArchiveChangedError
-                segments.adopt_logged_segments(pool_path, state.data, state.batch_usage.used_counts)
+                segments.adopt_logged_segments(
+                    pool_path, state.list_all_segments(), state.batch_usage.used_counts
+                )
             _install_state(inputs, state, pool_path)
     return _build_result(inputs, state, pool_path, history)
 
@@ -257,12 +260,14 @@ def _rebase_inputs(
     if not history.is_complete:
         segments.mark_lost_withdrawals(pool_path, backup_path)
         records = segments.read_segment_records(pool_path, ())
+        # A lost job has disclosed the held-out text that it shared, in an order of its own.
+        shared_roots = (item.shared_batch_counts for item in read_job_records(pool_path).values())
         key_paths = (backup_path or pool_path).glob(f"{layout.NODES_DIRECTORY}/*/key")
         history = history._replace(
             segments=[record.segment for record in records],
             withdrawn_roots={
                 record.segment.held_out_root for record in records if record.is_withdrawal_lost
-            },
+            }.union(*shared_roots),
             operator_keys=[get_public_key(load_key(path)) for path in key_paths],
         )
     return rebase_database(inputs, inputs.path / DATABASE_FILE_NAME, history)
@@ -270,9 +275,13 @@ def _rebase_inputs(
 
 def _list_public_blobs(inputs: PoolDirectory, state: PoolState, pool_path: Path) -> list[BlobRef]:
     """Return the public files that the operator's commands read."""
-    genesis, records = inputs.genesis, segments.read_segment_records(pool_path, ())
-    blobs = [genesis.initial_model, genesis.evaluation_set, *genesis.model.base_files.values()]
-    for segment in (*state.data, *(record.segment for record in records)):
+    records = segments.read_segment_records(pool_path, ())
+    jobs = (
+        *state.list_jobs(inputs.genesis),
+        *(item.job for item in read_job_records(pool_path).values()),
+    )
+    blobs = [blob for job in jobs for blob in job.model_blobs]
+    for segment in (*state.list_all_segments(), *(record.segment for record in records)):
         blobs += segment.public_blobs
     return blobs
 
@@ -297,11 +306,15 @@ def _install_state(inputs: PoolDirectory, state: PoolState, pool_path: Path) -> 
 def _build_result(
     inputs: PoolDirectory, state: PoolState, pool_path: Path, history: LostHistory
 ) -> RestoreResult:
-    usage, roots = state.batch_usage, {segment.held_out_root for segment in state.data}
+    usage, roots = (
+        state.batch_usage,
+        {segment.held_out_root for segment in state.list_all_segments()},
+    )
     skip_counts = [count for root, count in usage.used_counts.items() if root not in roots]
-    base_files = inputs.genesis.model.base_files.values()
+    jobs = state.list_jobs(inputs.genesis)
+    base_files = {blob: None for job in jobs for blob in job.model.base_files.values()}
     names = [f"{layout.PUBLIC_DIRECTORY}/{blob.digest}" for blob in base_files]
-    for segment in state.data:
+    for segment in state.list_all_segments():
         names.append(f"{layout.PUBLIC_DIRECTORY}/{segment.training.digest}")
         names.append(f"{layout.HELD_OUT_DIRECTORY}/{segment.held_out_digest}")
         names.append(f"{layout.CORPUS_DIRECTORY}/{segment.held_out_digest}.json")

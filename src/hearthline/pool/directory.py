@@ -24,6 +24,7 @@ HELD_OUT_DIRECTORY = "held-out"
 CORPUS_DIRECTORY = "corpus"
 CHAT_TEMPLATE_FILE = f"{CORPUS_DIRECTORY}/chat_template.jinja"
 DATA_LOCK_FILE = "data.lock"
+CONFIG_LOCK_FILE = "config.lock"
 NODES_DIRECTORY = "nodes"
 TOKENS_DIRECTORY = "tokens"
 

@@ -40,6 +40,8 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     # "pending" until `add-data` has logged it. A restore turns "pending" into "unknown".
     publication: Literal["complete", "pending", "unknown"] = "complete"
     held_out_share: float | None = None  # of segment 0, for later ones; None up to release 0.4.0
+    held_out_fingerprints: bytes | None = None  # a subset; None up to release 0.4.0
+    job_id: Digest | None = None  # the `held_out_digest` of its job's segment 0; None in job 1
 
     @property
     def excludes_documents(self) -> bool:
@@ -142,15 +144,25 @@ def adopt_logged_segments(
 def list_numbered_segments(pool_path: Path, logged: Sequence[DataSegment]) -> list[DataSegment]:
     """Return `logged` and the withdrawn segments that a restore has lost, by original number."""
     segments, digests = list(logged), {segment.held_out_digest for segment in logged}
-    for record in read_segment_records(pool_path, ()):
+    for record in list_job_segments(pool_path, logged):
         is_lost = record.segment.is_withdrawn and record.segment.held_out_digest not in digests
         if is_lost and record.segment_index <= len(segments):
             segments.insert(record.segment_index, record.segment)
     return segments
 
 
+def list_job_segments(pool_path: Path, logged: Sequence[DataSegment]) -> list[SegmentRecord]:
+    """Return the stored records of the job whose logged segments are `logged`."""
+    first = find_segment_record(pool_path, logged[0])
+    job_id = first.job_id if first else None
+    return [record for record in read_segment_records(pool_path, ()) if record.job_id == job_id]
+
+
 def read_segment_records(pool_path: Path, logged: Sequence[DataSegment]) -> list[SegmentRecord]:
-    """Return the records of the `logged` segments, in their logged state, and then any others."""
+    """Return the records of the `logged` segments, in their logged state, and then any others.
+
+    Those are of the job of `logged`, or of all jobs if it is empty.
+    """
     records = {}
     for path in sorted((pool_path / CORPUS_DIRECTORY).glob("*.json")):
         record = _read_record(path)
@@ -163,4 +175,5 @@ def read_segment_records(pool_path: Path, logged: Sequence[DataSegment]) -> list
                 "command in the pool directory from which that data was added"
             )
         ordered.append(replace(records.pop(segment.held_out_digest), segment=segment))
-    return ordered + sorted(records.values(), key=lambda record: record.segment_index)
+    others = (item for item in records.values() if not ordered or item.job_id == ordered[0].job_id)
+    return ordered + sorted(others, key=lambda record: record.segment_index)

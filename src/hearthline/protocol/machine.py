@@ -394,7 +394,8 @@ class StateMachine:
                 if entry.pattern not in (msgspec.UNSET, pattern):
                     return Refusal(ErrorCode.UNAVAILABLE, "payout_address_pattern has just changed")
             case entries.StartJob():
-                return self.pool.start_job(entry, self._count_open_batches())
+                spec = self.list_jobs()[-1].model
+                return self.pool.start_job(entry, spec, self._count_open_batches())
             case entries.AbandonRound():
                 return self._abandon_round(entry)
             case _:

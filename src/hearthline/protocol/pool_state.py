@@ -8,6 +8,8 @@ from msgspec.structs import replace
 
 from hearthline.protocol import entries
 from hearthline.protocol.batch_usage import BatchUsage
+from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
+from hearthline.protocol.committees.records import AuditRequest
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import (
@@ -16,6 +18,7 @@ from hearthline.protocol.genesis import (
     DataSegment,
     Genesis,
     Job,
+    ModelSpec,
     StorageNode,
     count_training_sequences,
 )
@@ -44,6 +47,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     protocol_version: int = PROTOCOL_VERSION  # a lower one opens no round until it is upgraded
     later_jobs: tuple[Job, ...] = ()  # from job 2 on
     ended_jobs: tuple[JobProgress, ...] = ()  # all but the latest
+    sequence_times_ms: tuple[int, ...] = ()  # by ended job: the time to replay one sequence
     time_ms: int = 0
     status_version: int = 0
     final_round_number: int = 0
@@ -119,8 +123,10 @@ class PoolState(msgspec.Struct, kw_only=True):
         """Return the data segments of all jobs."""
         return [segment for job in self.list_job_progress() for segment in job.data]
 
-    def start_job(self, entry: entries.StartJob, open_batch_count: int) -> Refusal | None:
-        """Replace what belongs to a job. An open round keeps its opening and its `BatchUsage`."""
+    def start_job(
+        self, entry: entries.StartJob, spec: ModelSpec, open_batch_count: int
+    ) -> Refusal | None:
+        """End the job of `spec`. An open round keeps its opening and its `BatchUsage`."""
         job, latest = entry.job, self.list_job_progress(open_batch_count)[-1]
         if self.protocol_version != PROTOCOL_VERSION:
             return Refusal(ErrorCode.UPGRADE_REQUIRED, "run `hearthline pool upgrade` first")
@@ -136,12 +142,21 @@ class PoolState(msgspec.Struct, kw_only=True):
             return refusal
         self.ended_jobs += (replace(latest, last_round=self.next_round_number - 1),)
         self.later_jobs += (job,)
+        time_ms = CostModel(spec, entry.previous).estimate_compute_ms(count_replay_tokens(spec, 1))
+        self.sequence_times_ms += (time_ms,)
         usage = self.batch_usage
         self.batch_usage = BatchUsage(dict(usage.used_counts), usage.lost_batch_count)
         self.data, self.awaits_job = (), False
         self._add_data(job.data)
         self.reset_training()
         return None
+
+    def add_replay_time(self, request: AuditRequest) -> AuditRequest:
+        """Time the audit of an earlier job by that job's model, or else it could seem stalled."""
+        if (number := self.find_job_number(request.target.round_number)) == self.job_number:
+            return request
+        time_ms = self.sequence_times_ms[number - 1]
+        return replace(request, work_ms=time_ms * request.target.shard.sequence_count)
 
     def reset_training(self) -> None:
         """Set what rounds learn to the start of the latest job, which is not job 1."""

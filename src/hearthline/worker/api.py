@@ -126,6 +126,7 @@ class Worker:
             try:
                 if opening is None:
                     await self._follow_job()
+                    self._check_peft_job()
                     continue
                 self._check_peft_job()
                 result = await self._fetch_round(opening)

@@ -19,7 +19,7 @@ const TABLE_ROUND_COUNT = 10;
 
 const INITIAL_STATE = {
   pool: null, status: null, totals: null, tree: null, receivedAt: 0, opening: null, headers: [],
-  evaluation: null,
+  evaluation: null, jobs: {},
 };
 const state = { ...INITIAL_STATE, historyId: null };
 
@@ -40,19 +40,28 @@ async function refreshDashboard() {
   if (openingNumber !== (state.opening?.round_number ?? 0)) {
     state.opening = await fetchJson(`rounds/${openingNumber}/opening`);
   }
+  // The tree can be of the last round of the job before.
+  for (const number of [status.job_number, getJobNumber(state.opening)]) {
+    if (!state.jobs[number]) state.jobs = { ...state.jobs, [number]: await fetchJson(`jobs/${number}`) };
+  }
   Object.assign(state, { status, totals, tree, receivedAt });
   renderStatus(state);
   renderOverview(state);
   await renderRoute({ ...state });
 }
 
-function renderOverview({ pool, headers, evaluation, tree, opening }) {
+// Records of earlier releases have no job number.
+function getJobNumber(record) {
+  return record?.job_number ?? 1;
+}
+
+function renderOverview({ jobs, status, headers, evaluation, tree, opening }) {
   const overview = document.getElementById("overview");
   overview.hidden = location.hash !== "";
   if (overview.hidden) return; // a hidden chart has no width
-  renderLoss(headers, evaluation);
+  renderLoss(headers.filter((header) => getJobNumber(header) === status.job_number), evaluation);
   renderHeaders(headers);
-  renderTreePanels(tree, opening, pool.genesis.model, headers.at(-1)?.round_number);
+  renderTreePanels(tree, opening, jobs[getJobNumber(opening)].model, headers.at(-1)?.round_number);
 }
 
 // A coordinator without a quorum still answers this, so it has its own loop.
@@ -73,11 +82,13 @@ async function fetchNewHeaders(status) {
   state.headers = [...state.headers, ...headers].slice(-CHART_ROUND_COUNT);
 }
 
-function renderStatus({ pool, status, totals, opening }) {
+function renderStatus({ pool, jobs, status, totals, opening }) {
+  const { model } = jobs[status.job_number];
   const fallbackReason = status.phase !== "final" && opening?.fallback_reason;
   const nodeCount = pool.storage_nodes.length;
   const notices = [
     status.waiting_for && `Waiting for ${status.waiting_for}.`,
+    status.next_job_number > status.job_number && `Job ${status.next_job_number} starts with the next round.`,
     status.is_paused && status.phase !== "final" && "The pool pauses after this round.",
     status.fallback_round_count && `${status.fallback_round_count} more round(s) merge only replayed updates.`,
     fallbackReason && `This round falls back. ${explainFallback(fallbackReason)}`,
@@ -85,7 +96,7 @@ function renderStatus({ pool, status, totals, opening }) {
       `${cause === "replays" ? "The validators' replays" : "Outages"} extended the round by ${durationMs / 1000} s.`),
     ...status.lost_rounds.map(([first, last]) => `A restore skipped rounds ${first} to ${last}.`),
   ];
-  setContent("pool", `${pool.genesis.model.name} · pool `, createDigest(pool.pool_id));
+  setContent("pool", `${model.name} · job ${status.job_number} · pool `, createDigest(pool.pool_id));
   setContent("round", status.round_number ? `Round ${status.round_number}` : "No round yet");
   setContent("phases", ...PHASES.map((phase) => {
     const isCurrent = status.round_number > 0 && phase === status.phase;
@@ -131,7 +142,7 @@ function renderLoss(headers, evaluation) {
   const losses = new Map(headers.filter((header) => header.evaluation_loss !== null)
     .map((header) => [header.round_number - 1, header.evaluation_loss]));
   const isMeasured = evaluation?.loss != null && evaluation.model_digest === state.status.model.digest;
-  const latestNumber = headers.at(-1)?.round_number ?? 0;
+  const latestNumber = state.headers.at(-1)?.round_number ?? 0;
   const earlier = [...losses].at(isMeasured ? 0 : -1);
   if (isMeasured) losses.set(latestNumber, evaluation.loss);
   setContent("loss-values", [

@@ -142,6 +142,7 @@ export async function createRoundView(status, number, table = "workers", after =
     "Audits passed": header.passed_audit_count,
     "Audits failed": header.failed_audit_count,
     Step: header.step / 1000,
+    Job: header.job_number ?? 1,
     Model: createDigest(header.model.digest),
   })), header.fallback_reason
     ? createNote(`Only replayed and reference updates were merged. ${explainFallback(header.fallback_reason)}`) : "");

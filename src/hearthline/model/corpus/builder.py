@@ -16,6 +16,7 @@ from hearthline.model.corpus.documents import Document, DocumentKind
 from hearthline.model.corpus.duplicates import DuplicateFilter
 from hearthline.model.corpus.loader import read_documents
 from hearthline.model.corpus.options import CorpusOptions, DataReport
+from hearthline.model.corpus.other_jobs import OtherJobs
 from hearthline.model.corpus.pool_text import PoolText
 from hearthline.model.corpus.sources import Source, estimate_text_length
 from hearthline.model.corpus.split import MIN_BATCH_COUNT, Splitter, fit_batch_size
@@ -40,6 +41,8 @@ MAX_CHOSEN_SEQUENCE_LENGTH = 4096
 _SEQUENCE_LENGTH_STEP = 16
 _MAX_LOST_PERCENT = 5  # of a document's tokens; a document that loses more is dropped
 _MAX_EXAMPLE_TOKEN_COUNT = 64  # of plain text; a conversation is shown whole
+_DISCLOSED_REASON = "another job has held the document out, and has disclosed it"
+_RESERVED_REASON = "another job has held the document out, so it is never training text"
 
 
 class NoNewDocumentsError(HearthlineError):
@@ -71,6 +74,7 @@ class SegmentBuilder:
     `open_segments` are those of the open round, whose batches stay private despite a withdrawal.
     `pending_records` are the unpublished `records`, all of whose documents the input must have.
     With `may_be_public`, a lost segment may have had the new documents, so they are refused.
+    `other_jobs` is None only for the first segment of job 1.
     """
 
     def __init__(
@@ -84,6 +88,7 @@ class SegmentBuilder:
         records: Sequence[SegmentRecord] = (),
         pending_records: Sequence[SegmentRecord] = (),
         open_segments: Sequence[DataSegment] = (),
+        other_jobs: OtherJobs | None = None,
         evaluation_batches: Sequence[Tokens] = (),
         report_progress: Callable[[float, float], None] = lambda share, elapsed_s: None,
         report_line: Callable[[str], None] = lambda line: None,
@@ -95,6 +100,7 @@ class SegmentBuilder:
         self._plan = plan
         self._report = report
         self._records = records
+        self._other_jobs = other_jobs
         self._report_progress = report_progress
         self._report_line = report_line
         self._may_be_public = may_be_public
@@ -127,11 +133,22 @@ class SegmentBuilder:
                     private_spool = self._pool_text.remove_public_passages(
                         spool, is_repetitive, private_file
                     )
+            is_reserved = np.zeros_like(kept)
+            if self._other_jobs:
+                is_reserved, is_public = self._other_jobs.find_sides(
+                    spool.fingerprints, sources, options, self._tokenizer.chat
+                )
+                kept = self._drop_documents(kept, is_reserved & is_public, _DISCLOSED_REASON)
+                eligible = eligible & ~is_public
             held_out, share = splitter.choose_held_out(
                 kept, eligible, private_spool.sizes, options.held_out_percent, pool_share
             )
+            kept = self._drop_documents(kept, is_reserved & ~held_out, _RESERVED_REASON)
+            if not (kept & ~held_out).any():
+                raise HearthlineError(f"no training text is left: {_RESERVED_REASON}")
             built = self._write_files(spool, kept & ~held_out, private_spool, held_out)
             self._describe_documents(spool, kept, kept & ~held_out)
+        job_id = built.segment.held_out_digest if self._other_jobs else None
         record = SegmentRecord(
             built.segment,
             # Repeating the call then adds nothing.
@@ -140,8 +157,10 @@ class SegmentBuilder:
             options.fields,
             options.text_unit or "file",
             options.answer_field,
-            publication="pending" if self._records else "complete",  # the genesis has segment 0
+            publication="pending" if self._records or job_id else "complete",  # in the genesis
             held_out_share=None if self._records else share,
+            held_out_fingerprints=spool.fingerprints[held_out].tobytes(),
+            job_id=self._records[0].job_id if self._records else job_id,
         )
         write_segment_record(self._pool_path, record)
         return built

@@ -20,6 +20,16 @@ from hearthline.protocol.crypto import derive_seed
 from hearthline.protocol.errors import HearthlineError
 
 
+def derive_fingerprint_key(secret: bytes) -> bytes:
+    """Return the key of the fingerprints of all of a pool's jobs."""
+    return bytes.fromhex(derive_seed(secret, "document-fingerprint"))
+
+
+def compute_document_fingerprint(key: bytes, document: Document) -> int:
+    """Return the fingerprint of `document`, which depends on no tokenizer."""
+    return compute_fingerprint(key, document.content or document.text)
+
+
 class _FingerprintSet:
     def __init__(self, records: Iterable[SegmentRecord]) -> None:
         self._values = np.sort(
@@ -46,7 +56,7 @@ class DuplicateFilter:
     ) -> None:
         self.has_answers = False  # whether any conversation of the input has an assistant message
         self.has_version_1_data = any(record.format_version == 1 for record in records)
-        self._key = bytes.fromhex(derive_seed(secret, "document-fingerprint"))
+        self._key = derive_fingerprint_key(secret)
         self._has_records = bool(records)
         self._pending_records = pending_records
         self._report = report
@@ -67,7 +77,7 @@ class DuplicateFilter:
             self.has_answers |= document.kind == DocumentKind.CONVERSATION
             if document.is_first:
                 first_index = document_count
-            fingerprint = compute_fingerprint(key, document.content or document.text)
+            fingerprint = compute_document_fingerprint(key, document)
             if self._pending_records:
                 self._input_fingerprints.append(fingerprint)
             if self._has_records and (

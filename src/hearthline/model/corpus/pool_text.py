@@ -70,6 +70,11 @@ class PoolText:
         self._open_digests = {segment.held_out_digest for segment in open_segments}
         self._evaluation_batches = evaluation_batches
 
+    def find_exposing_documents(self, spool: Spool, mask: Mask) -> Mask:
+        """Return only `Comparison.is_exposing`."""
+        finder = OverlapFinder(spool, self._tokenizer)
+        return self._find_repeating_documents(finder, mask, self._read_held_out)
+
     def compare_documents(self, spool: Spool, mask: Mask) -> Comparison:
         """Compare the documents in `mask` with the held-out text and the training text."""
         finder = OverlapFinder(spool, self._tokenizer)

@@ -181,7 +181,8 @@ class Audit(Vote):
             input_digest=compute_audit_input_digest(self.round_number, shard),
             value_count=AUDIT_VALUE_COUNT,
             is_close=build_replay_comparator(self._tolerance),
-            work_ms=registry.costs.estimate_compute_ms(token_count),
+            work_ms=(request and request.work_ms)
+            or registry.costs.estimate_compute_ms(token_count),
         )
         super().__init__(registry, budget.iterate_auditors(self._iterate_order()), vote_spec)
         if not progress.draw:

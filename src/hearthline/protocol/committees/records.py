@@ -79,6 +79,7 @@ class AuditRequest(msgspec.Struct, frozen=True):
     tolerance: float | None = None  # the `audit_tolerance` of the target's round, if it has changed
     dispute: SampleDispute | None = None  # that the audit settles
     is_stalled: bool = False  # set at the end of a round in which the audit made no progress
+    work_ms: int | None = None  # of one replay, if the target is of an earlier job
 
 
 class AuditResult(msgspec.Struct, frozen=True):

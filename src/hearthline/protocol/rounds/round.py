@@ -337,9 +337,8 @@ class Round:
         vesting, proven_keys = self._pool.vesting, self._pool.established.list_proven_keys()
         vesting.drop_disputes(set(self._pool.fallback.excluded_auditors))
         queue = list_audit_queue(vesting, self.opening, proven_keys)
-        opened_count = self.committees.open_audits(
-            vesting.build_requests(queue, self.opening.parameters, seed),
-        )
+        requests = vesting.build_requests(queue, self.opening.parameters, seed)
+        opened_count = self.committees.open_audits(map(self._pool.add_replay_time, requests))
         vesting.start_audits(queue[:opened_count])
 
     def _record_progress(self) -> None:
