@@ -37,3 +37,32 @@ With 40 MB updates, `init` shortens shards to keep previews; five replays then f
 **Idle time cannot shorten it (calculated).** With [shards of 30% of the window](commit-window-use.md#sizing-the-default-shard), a replay
 takes about 136 s. A third would leave 24 s of the allowed 432 s for scoring. Giving further replays to whoever is idle would favor colluders, which
 answer without work. Only shorter shards or more validators help.
+
+## Cheaters that samples catch
+
+With certification and 64% cheating keys, a later newcomer waited 19.5 rounds instead of 15.5. We counted the audits of 40 rounds by kind. Samples caught 100 vetted cheaters,
+where audits had caught 22. Each took a disputed audit with 22 draws, and then returned as a key without vested pay, with the factor of 16. Established keys got 16 audits instead of 102.
+
+`benchmarks.vested_pay --workers 600 --validators 40 --newcomer-round 1 --rounds 40`, seed 0. With `--replace-keys`, a cheater takes a new key after each failure.
+
+| Median rounds to a first vested pay: keys from round 1, 10 later newcomers, keys that submit once | Same keys | `--replace-keys` |
+|---|---|---|
+| Release 0.4.0, under the same script | 12, 15.5, 50 | 12, 14.5, not measured |
+| Before | 13, 19.5, 54 | not measured |
+| **No factor after a failed audit, and no spare auditors in a lasting fallback** | 13, 16, 44 | 12, 19, 52 |
+| Also two of three audits for active keys (dropped) | 11.5, 15.5 | 13, 20 |
+
+We did not measure the two chosen changes separately. The second column suggests that the first gives nearly all of the gain. We had expected the last row to help against new keys too.
+Probably it does not because a fifth of the active keys count as departed in each round, having had no gain, and take that share anyway.
+
+On new seeds, one run each, for keys from round 1 and later newcomers:
+
+| Options | 0.4.0 | Now |
+|---|---|---|
+| `--seed 11` | 12, 15 | 13, 15.5 |
+| `--seed 12 --noise 300` | 12, 15.5 | 13.5, 17 |
+| `--seed 13 --noise 300 --honest 0.95 --rounds 64` | 15, 15.5 | 15, 17 |
+
+A factor of 64 gave 13.5 and 16 on seed 12, but cut established keys' passed audits from 60 to 42, against 95 in release 0.4.0. We kept 16.
+
+**So the wait is still up to 1.5 rounds longer, and 4.5 if cheaters replace their keys.** Such a key looks like any newcomer, so no order can help; only cheaper failures or more replays could.

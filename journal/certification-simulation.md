@@ -120,7 +120,7 @@ With `--noise 300`, that many new keys per round declare rows that fail half of 
 | 64% of the keys cheat, `--rounds 40`: 216 keys from round 1 | 12 | 12 | 12 | 13 |
 | The same: 10 later newcomers | 15 | 18.5 | 14 | 20.5 |
 
-The last row is a miss. Samples catch vetted cheaters sooner, so we suppose that more failing keys compete for first audits; we did not isolate that.
+The last row was a miss; [the audit order](audit-order.md#cheaters-that-samples-catch) has its cause and the current figures.
 Honest keys that stay were paid every reward and claim. Keys that submit once and leave lost 1.4%, in claims that expired.
 
 | Vested pay per honest update, relative to an honest key | 0.4.0 | Now |
@@ -132,4 +132,4 @@ Honest keys that stay were paid every reward and claim. Keys that submit once an
 | Always cheats | 0 | 0 |
 
 The noise keys vested nothing, but 6.6% of their pay became pending, against 3.7%. The difference fits the updates with exactly one failed check whose
-repetition the round no longer waits for ([row repeats](row-repeats.md)). `benchmarks.sybil_pay --sybils 100` gives the same pay as release 0.4.0 under all six attacks.
+repetition the round no longer waits for. Those are [now deferred](row-repeats.md#an-accusation-that-stays-undecided). `benchmarks.sybil_pay --sybils 100` gives the same pay as release 0.4.0 under all six attacks.

@@ -43,6 +43,12 @@ A period waits for all of its claims, not for 98% as with forfeits: a refund is 
 `verify` could not have followed this, since the records omitted when a claim expired. They now name those keys. `verify` repeats the arithmetic to the unit, checks that each
 expiry was allowed, and no longer assumes that any claim of an unproven key may be gone.
 
+In the tests, claims end within 10 units of their amount without the false updates. 33 random histories with floods, budgets, waivers and restores passed `verify`.
+For 20,000 keys in an oversubscribed pool with 5% deferred updates, the ledger takes about 0.19 s per round instead of 0.17 s, and its state is a tenth larger.
+
+`scoring_study` with 28% and 90% Russian text, seeds 2301 and 2302: all 7,698 honest updates vested in each, of which 1,331 and 1,984 had been deferred. None of 540 false ones was pending.
+That study issues no refunds, so it shows that every award vests, and not that the awards are undiluted.
+
 ## Where the audits come from
 
 A fixed share for claims lets free noise take that share, at nine replays per failure: an eighth would lengthen a newcomer's wait by 14% or more.

@@ -26,3 +26,19 @@ A wrongly flagged update only waits for an audit, and a lie that passes takes a 
 which no round waits for. If it ends in time, the accuser loses the round's pay, and all its accusations are void.
 
 Dropping the repetitions altogether would have deleted the most code. We kept them because a third of nearly free copies would have entered the audit queue.
+
+## An accusation that stays undecided
+
+Of 2,160 simulated updates whose rows fail half of their checks, 63 had no accuser. Another 83 had one, and its repetition had at most two answers when the round ended.
+Both kinds got pending pay; release 0.4.0 had waited, and paid only the first.
+
+| Option | Outcome |
+|---|---|
+| One confirming answer suffices | 36 of the 83 had no answer at all. |
+| Repeat at a high priority | A worker chooses how many checks fail, so it could lengthen the round. |
+| One undecided accusation is a false row | A lone colluder could move a newcomer to the spare audits, where claims expire. |
+| **It defers an unvetted key's pay, but is no failed test** (chosen) | The claim keeps its position in the queue, and dilutes no pending pay. |
+
+With `vested_pay --noise 300`, 2.0% and 2.1% of the noise had pending pay, against 2.3% and 3.1% in release 0.4.0 (seeds 12 and 13; a fifth has no gain in both).
+Another 2.6% and 2.9% had such a claim, and **each of those still takes an audit**. Under `--strategy accuse_workers`, none of 9,160 honest updates was deferred for a row.
+We did not try colluders that accuse only in the last wave.
