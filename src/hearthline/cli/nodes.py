@@ -2,6 +2,7 @@
 
 import logging
 import os
+import sys
 from pathlib import Path
 from typing import Annotated
 
@@ -18,7 +19,8 @@ from hearthline.cli.options import (
     parse_pool_id,
     split_urls,
 )
-from hearthline.cli.output import escape_text
+from hearthline.cli.output import ExitCode, escape_text, print_json
+from hearthline.cli.worker_check import print_machine_check
 
 DataDirectoryOption = Annotated[
     Path | None, typer.Option(help="Directory of the node's data.  [default: POOL/nodes/NAME]")
@@ -123,28 +125,108 @@ def start_worker(
     ] = None,
     pool_id: PoolIdOption = None,
     rounds: Annotated[int | None, typer.Option(min=1, help="Exit after this many rounds.")] = None,
+    payout_address: Annotated[
+        str | None, typer.Option(metavar="ADDRESS", help="Set this payout address on joining.")
+    ] = None,
+    process_count: Annotated[
+        int,
+        typer.Option(
+            "--processes",
+            min=1,
+            max=1024,
+            help="Workers to run, with keys in DIRECTORY, DIRECTORY-2 and so on.",
+        ),
+    ] = 1,
+    is_check: Annotated[
+        bool,
+        typer.Option(
+            "--check", help="Say what this machine would train and earn, without joining."
+        ),
+    ] = False,
     listen: ListenOption = None,
     as_json: JsonLogsOption = False,
 ) -> None:
-    """Train for a pool and earn rewards."""
+    """Train for a pool and earn rewards.
+
+    SIGTERM first finishes a committed round; SIGINT stops at once.
+    """
     urls = split_urls(url)
     pool_id = parse_pool_id(pool_id)
+    directory = directory or get_default_directory("worker")
+    if process_count > 1:
+        threads = threads or max(1, _count_cores() // process_count)
+    if process_count > 1 and not is_check:
+        options = {
+            "--cache-directory": cache_directory,
+            "--device": device,
+            "--threads": threads,
+            "--pool-id": pool_id,
+            "--rounds": rounds,
+            "--payout-address": payout_address,
+        }
+        arguments = [f"{name}={value}" for name, value in options.items() if value is not None]
+        arguments = [url, *arguments, *["--json"] * as_json]
+        raise typer.Exit(_run_worker_processes(arguments, directory, listen, process_count))
 
     _configure_logging("worker", as_json)
     _logger.info("loading PyTorch")
 
+    import asyncio
+
     from hearthline.local.signals import run_until_signal
     from hearthline.worker.node import run_worker
 
+    if is_check:
+        from hearthline.model.kernels import set_thread_count
+        from hearthline.worker.check import assess_machine
+
+        if threads:
+            set_thread_count(threads)
+        check = assess_machine(
+            urls, cache_directory=cache_directory, pool_id=pool_id, device=device
+        )
+        if (result := run_until_signal(check)) is None:
+            raise typer.Exit(ExitCode.INTERRUPTED)
+        (print_json if as_json else print_machine_check)(result)
+        raise typer.Exit(ExitCode.CHECK_FAILED if result.problems else 0)
+
+    stop_request = asyncio.Event()
     run_until_signal(
         run_worker(
             urls,
-            directory or get_default_directory("worker"),
+            directory,
             cache_directory=cache_directory,
             pool_id=pool_id,
             device=device,
             thread_count=threads,
             listen=listen,
             round_count=rounds,
-        )
+            payout_address=payout_address and payout_address.strip(),
+            stop_request=stop_request,
+        ),
+        request_stop=stop_request.set,
     )
+
+
+def _count_cores() -> int:
+    import psutil
+
+    process = psutil.Process()
+    return len(process.cpu_affinity()) if hasattr(process, "cpu_affinity") else os.cpu_count() or 1
+
+
+def _run_worker_processes(
+    arguments: list[str], directory: Path, listen: str | None, count: int
+) -> int:
+    """Run `count` workers. Each further one has its own directory, and the next port."""
+    from hearthline.local.signals import run_child_processes
+
+    host, _, port = (listen or ":0").rpartition(":")
+    if not port.isdecimal():
+        raise typer.BadParameter("expected HOST:PORT", param_hint="--listen")
+    commands = []
+    for index in range(count):
+        path = f"{directory.resolve()}-{index + 1}" if index else directory
+        command = [sys.executable, "-m", "hearthline", "worker", *arguments, f"--directory={path}"]
+        commands.append(command + [f"--listen={host}:{int(port) + index}"] * bool(listen))
+    return run_child_processes(commands)

@@ -16,11 +16,11 @@ import numpy as np
 from msgspec.structs import replace
 from numpy.typing import NDArray
 
+from hearthline.client.accounts import change_payout_address
 from hearthline.client.failover import cancel_task
 from hearthline.client.reservations import reserve_slot
 from hearthline.client.retries import compute_backoff_s
 from hearthline.model.adapter import Adapter, build_lora_config
-from hearthline.model.loading import explain_job_errors
 from hearthline.model.network import load_base_model
 from hearthline.model.training import count_public_sequences
 from hearthline.pool.files import lock_directory, remove_temporary_files
@@ -213,27 +213,19 @@ class Worker:
 
     async def check_machine(self, parameters: Parameters) -> None:
         """Raise unless this machine reproduces the pool's training, if `parameters` need that."""
-        if not self._job.builder.needs_machine_check(parameters):
-            return
-        # A version 1 pool has no known answer until it is upgraded, and opens no round before.
-        job = self._job.job
-        test = job.replay_test or (await self._coordinator.get_pool()).replay_test
-        if test is not None:
-            adapter = await self._job.assets.fetch_adapter(job.initial_model)
-            tokens = await self._job.assets.fetch_evaluation_tokens()
-            with explain_job_errors(job):
-                await asyncio.to_thread(
-                    self._job.builder.check_machine,
-                    test,
-                    adapter,
-                    tokens,
-                    parameters.audit_tolerance,
-                )
-            if self._job.builder.is_exact:
-                _logger.info("this machine reproduces the pool's training exactly")
-            else:
-                _logger.warning("this machine rounds differently, so it trains each shard twice")
-                self._job.budget.expect_second_training()
+        await self._job.check_machine(parameters, self._coordinator)
+
+    async def set_payout_address(self, address: str) -> None:
+        """Have this key's pay settled to `address`, unless the pool already has that."""
+        current = (await self.get_account()).payout_address
+        if current is None or current.address != address:
+            await change_payout_address(self._coordinator, self._directory.signing_key, address)
+            _logger.info("the payout address is now %s", address)
+
+    def get_reveal_deadline_s(self) -> float:
+        """Return the value of `time.monotonic()` at the last known reveal deadline."""
+        status = self._home.latest_status
+        return self._home.convert_to_local_s(status.reveal_deadline_ms if status else 0)
 
     def _check_not_pending(self) -> None:
         if pending := self._directory.load_pending(self.pool_id):

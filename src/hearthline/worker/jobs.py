@@ -7,6 +7,7 @@ from pathlib import Path
 from msgspec.structs import asdict
 
 from hearthline.client.assets import AssetCache
+from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
 from hearthline.client.models import ModelFollower
 from hearthline.model.loading import check_memory, explain_job_errors
@@ -74,3 +75,27 @@ class WorkerJob:
             await asyncio.to_thread(check_memory, directory)
             network = await asyncio.to_thread(Network, spec, directory, device=device)
         self.builder, self.is_loaded = UpdateBuilder(network), True
+
+    async def check_machine(self, parameters: Parameters, coordinator: CoordinatorClient) -> None:
+        """Raise unless this machine reproduces the job's training, if `parameters` need that."""
+        if not self.builder.needs_machine_check(parameters):
+            return
+        # A version 1 pool has no known answer until it is upgraded, and opens no round before.
+        job = self.job
+        test = job.replay_test or (await coordinator.get_pool()).replay_test
+        if test is not None:
+            adapter = await self.assets.fetch_adapter(job.initial_model)
+            tokens = await self.assets.fetch_evaluation_tokens()
+            with explain_job_errors(job):
+                await asyncio.to_thread(
+                    self.builder.check_machine,
+                    test,
+                    adapter,
+                    tokens,
+                    parameters.audit_tolerance,
+                )
+            if self.builder.is_exact:
+                _logger.info("this machine reproduces the pool's training exactly")
+            else:
+                _logger.warning("this machine rounds differently, so it trains each shard twice")
+                self.budget.expect_second_training()

@@ -18,6 +18,8 @@ from hearthline.protocol.scoring.decisions import DeferralReason, NoWeightReason
 from hearthline.protocol.scoring.measurements import Measurement
 from hearthline.worker.submission import SignedSubmission
 
+PENDING_FILE = "pending.msgpack"
+
 _logger = logging.getLogger(__name__)
 
 
@@ -68,7 +70,7 @@ class WorkerDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path
         self.signing_key = load_or_create_key(path / "key")
-        self._pending_path = path / "pending.msgpack"
+        self._pending_path = path / PENDING_FILE
         self._outcomes_path = path / "outcomes.jsonl"
 
     def save_pending(self, pending: PendingSubmission) -> None:

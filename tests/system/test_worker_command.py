@@ -1,0 +1,75 @@
+"""The options and signals of `hearthline worker`, on a real pool."""
+
+import asyncio
+import json
+import signal
+import subprocess
+
+import msgspec
+import pytest
+
+from hearthline.worker.api import RoundOutcome
+from tests.support.live_pool import HEARTHLINE, VALIDATOR_NAMES, run_command, start_live_pool
+from tests.support.liveness import wait_until
+from tests.support.operations import invoke_json
+
+
+@pytest.fixture(scope="module")
+def live_pool(tmp_path_factory):
+    """Its windows outlast any training, and close early."""
+    options = {"shard_sequence_count": 16}
+    windows = {"commit_window_ms": 120_000, "reveal_window_ms": 60_000, "early_close_ms": 15_000}
+    with start_live_pool(tmp_path_factory.mktemp("pool"), options, **windows) as pool:
+        yield pool
+
+
+def test_check_estimates_the_pay_without_a_key(live_pool, tmp_path):
+    options = (
+        "--check",
+        "--directory",
+        tmp_path / "worker",
+        "--cache-directory",
+        tmp_path / "cache",
+    )
+    result = json.loads(run_command("worker", live_pool.urls[0], *options, "--json").stdout)
+    assert result["problems"] == [] and result["is_exact"]
+    assert 8 <= result["trained_sequence_count"] <= result["shard_sequence_count"] == 16
+    assert result["reward_per_hour"] > result["full_reward"] > 0
+    assert (result["vesting_round_count"], result["pool_notice"]) == (0, "the pool is paused")
+    assert not (tmp_path / "worker").exists()
+
+
+def test_check_says_why_a_machine_does_not_qualify(live_pool, tmp_path):
+    options = ("--check", "--device=nothing", "--cache-directory", tmp_path)
+    output = run_command("worker", live_pool.urls[0], *options, exit_code=5).stdout
+    assert (
+        "no: this machine cannot run job 1 (tiny): device" in output
+        and "about 0 per hour" in output
+    )
+
+
+def test_sigterm_lets_each_process_finish_its_committed_round(live_pool, tmp_path):
+    url, log_path = live_pool.urls[0], tmp_path / "log"
+    command = [*HEARTHLINE, "worker", url, "--processes=2", "--payout-address=mine"]
+    command += ["--directory", tmp_path / "worker", "--cache-directory", tmp_path / "cache"]
+    with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
+        try:
+            wait_until(lambda: log_path.read_text().count("waiting for") >= 2)
+            asyncio.run(live_pool.open_round())
+            for name in VALIDATOR_NAMES:  # so the round cannot end before the signal
+                live_pool.pause_node(name)
+            wait_until(lambda: log_path.read_text().count("commit acknowledged") == 2)
+            process.terminate()
+            wait_until(lambda: log_path.read_text().count("finishing the committed round") == 2)
+            for name in VALIDATOR_NAMES:
+                live_pool.resume_node(name)
+            assert process.wait(240) == 0
+        finally:
+            process.send_signal(signal.SIGINT)
+    for name in ("worker", "worker-2"):
+        data = (tmp_path / name / "outcomes.jsonl").read_bytes()
+        (outcome,) = msgspec.json.Decoder(RoundOutcome).decode_lines(data)
+        assert [receipt.body.kind for receipt in outcome.receipts] == ["commit", "reveal"]
+        assert outcome.measurement is not None
+        account = invoke_json("rewards", url, "--directory", tmp_path / name)["account"]
+        assert account["payout_address"]["address"] == "mine"
