@@ -100,7 +100,7 @@ class ServedPool:
         return SimpleNamespace(model=self.model)
 
     async def fetch_round_job(self, round_number):
-        return self.pool.first_job
+        return self.info.first_job
 
     async def download_blob(self, blob, path):
         shutil.copyfile(self.pool.public_directory / blob.digest, path)
@@ -300,8 +300,8 @@ async def test_exports_of_a_hub_model_have_the_weights_tokens_and_template_of_th
 ):
     monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", True)
     served = ServedPool(tmp_path, "tiny", CHAT_TEMPLATE)
-    genesis = served.info.genesis
-    served.info.genesis = replace(genesis, model=replace(genesis.model, name="a/b@" + "0" * 40))
+    job = served.info.first_job
+    served.info.first_job = replace(job, model=replace(job.model, name="a/b@" + "0" * 40))
     for is_merged in (False, True):
         directory = await served.export_round(tmp_path / str(is_merged), is_merged=is_merged)
         assert served.has_same_logits(load_model(AutoModelForCausalLM, directory))

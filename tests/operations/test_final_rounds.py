@@ -122,8 +122,8 @@ def test_nodes_serve_every_metric_of_the_example_alerts_and_dashboard(trained):
     for node in (*trained.pool.config.coordinators, *trained.pool.config.storage):
         with urllib.request.urlopen(f"{node.url}/metrics") as response:
             served_names.update(re.findall(r"(?m)^\w+", response.read().decode()))
-    bucket_names = {f"hearthline_storage_{name}_failures" for name in ("archive", "log_archive")}
-    assert set(names) - served_names == bucket_names
+    bucket_names = ("archive_failures", "log_archive_failures", "unreadable_updates")
+    assert set(names) - served_names == {f"hearthline_storage_{name}" for name in bucket_names}
 
 
 def list_problems(pool, record):
