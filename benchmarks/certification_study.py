@@ -7,6 +7,7 @@ launch: the loss by round of a pool of honest keys, none of which is vetted at f
 import dataclasses
 from collections import Counter
 
+import msgspec
 import numpy as np
 
 from benchmarks.scoring_setup import build_parser, start_study
@@ -120,6 +121,7 @@ def measure_attacks(pool, state, settings, arguments):
 
 def measure_launch(pool, state, settings, arguments):
     cohorts = build_honest_cohorts(arguments.keys, is_vetted=False)
+    print(pool.parameters.training, f"{pool.parameters.replays_per_validator} replays", flush=True)
     for next_state, outcome in run_rounds(pool, state, settings, cohorts, arguments.rounds):
         print(
             f"round {outcome.round_number}: {measure_test_loss(pool, next_state):.4f} nats,",
@@ -139,11 +141,14 @@ def main():
     parser.add_argument("--distinct", type=int, help="updates per behavior and round; default: all")
     parser.add_argument("--unmerged", type=int, help="the same for keys that cannot get weight")
     parser.add_argument("--validators", type=int, default=400)
+    parser.add_argument("--replays", type=int, help="replays_per_validator; default: as `init`")
     parser.add_argument("--rounds", type=int, default=100)
     parser.add_argument("--scenarios", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     arguments = parser.parse_args()
     pool, state = start_study(arguments)
     parameters = fit_small_pool_replays(pool.parameters, arguments.validators)
+    if arguments.replays:
+        parameters = msgspec.structs.replace(parameters, replays_per_validator=arguments.replays)
     pool = dataclasses.replace(pool, parameters=parameters)
     settings = StudySettings(
         validator_count=arguments.validators,
