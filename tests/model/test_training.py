@@ -228,5 +228,13 @@ def test_tuned_rate_follows_the_sensitivity_of_the_model(tiny):
     assert 10 < tiny.configuration.parameters.training.learning_rate / rate < 100
 
 
+def test_tuned_rate_is_higher_for_a_loss_far_above_that_of_text(tiny, monkeypatch):
+    def search_rate(loss):
+        monkeypatch.setattr(Network, "compute_loss", lambda *_: loss * 10**9)
+        return tuning.search_learning_rate(tiny.network, tiny.adapter, tiny.batch[:48])
+
+    assert search_rate(1) == search_rate(3) < search_rate(12) / 1.3
+
+
 def test_distance_does_not_overflow():
     assert measure_distance(np.int16([-32767]), np.int16([32767])) == 2

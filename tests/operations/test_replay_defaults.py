@@ -122,7 +122,7 @@ def test_window_grows_for_the_sample_unless_the_operator_fixed_it(fixed_names, c
     parameters = fit_replay_time(parameters, 4.0, fixed_names)
     report_replay_limits(SPEC, parameters, 12, fixed_names, lines.append)
     (line,) = lines
-    assert ("grows from 420 s to up to 827 s" in line) == can_grow != line.startswith("Warning")
+    assert ("grows from 420 s to up to 942 s" in line) == can_grow != line.startswith("Warning")
     assert compute_extended_window_ms(SPEC, parameters, 12, 10) == parameters.commit_window_ms
 
 

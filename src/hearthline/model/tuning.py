@@ -17,6 +17,7 @@ from hearthline.model.training import UPDATE_RMS_UNITS, count_public_sequences, 
 from hearthline.protocol.arithmetic.previews import compute_max_previewed_shard
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from hearthline.protocol.tokens import Tokens, split_tokens
 from hearthline.protocol.training.procedure import TRAINING_SHARE, TrainingConfig
 from hearthline.protocol.training.schedule import estimate_update_rms
@@ -34,6 +35,9 @@ _MAX_RATE_CHANGE = 8.0  # from one trial to the next
 _FINAL_RATE_CHANGE = 1.5  # a smaller change needs no further trial
 _MAX_RATE_RATIO = 20  # of an operator's rate to the tuned one
 _TARGET_DIVERGENCE = 0.1  # in nats per token; near the best rate on three models
+# Above this loss, the target grows in proportion: new labels or formats have far to move, and
+# their first steps would otherwise set too low a rate for the rest (journal/small-pool.md).
+_MAX_TYPICAL_LOSS = 3.0
 
 
 def draw_trial_rows(tokens: Tokens) -> Tokens:
@@ -85,11 +89,13 @@ def search_learning_rate(network: Network, adapter: Adapter, tokens: Tokens) -> 
     """
     public_tokens, training_tokens, test_tokens = np.array_split(tokens, 3)
     preconditioner = Preconditioner(network, adapter, public_tokens)
-    rate = _FIRST_TRIAL_RATE
+    with use_reproducible_kernels():
+        loss = network.compute_loss(adapter, test_tokens) / LOSS_SCALE
+    target, rate = _TARGET_DIVERGENCE * max(1.0, loss / _MAX_TYPICAL_LOSS), _FIRST_TRIAL_RATE
     for _ in range(_MAX_TRIAL_COUNT):
         result = run_steps(network, preconditioner, adapter, training_tokens, _MIN_BATCH_SIZE, rate)
         divergence = _measure_divergence(network, adapter, adapter + result.difference, test_tokens)
-        change = math.sqrt(_TARGET_DIVERGENCE / max(1e-12, divergence))
+        change = math.sqrt(target / max(1e-12, divergence))
         change = max(1 / _MAX_RATE_CHANGE, min(change, _MAX_RATE_CHANGE, _MAX_TRIAL_RATE / rate))
         rate *= change
         if 1 / _FINAL_RATE_CHANGE < change < _FINAL_RATE_CHANGE:

@@ -13,7 +13,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.rounds.admission import compute_cutoff_ms
 
 # Of a gradient's time: a replay costs 1.15, and the rest is for load and for earlier audits.
-REPLAY_TIME_FACTOR = 1.4
+REPLAY_TIME_FACTOR = 1.6
 
 _WINDOW_TIME_FACTOR = 4  # how much slower than this machine a small pool's worker may be
 _MIN_COMMIT_WINDOW_MS, _MIN_REVEAL_WINDOW_MS = 60_000, 30_000
