@@ -22,7 +22,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from devtools.faults.minority_checks import check_minority_promises
-from hearthline.bench.events import ACKNOWLEDGED, RevealAttempt, RoundFetch
+from hearthline.bench.events import ACKNOWLEDGED, FaultInjected, RevealAttempt, RoundFetch
 from hearthline.bench.history import read_history
 from hearthline.bench.load_report import compute_percentiles_s
 from hearthline.bench.runner import run_benchmark
@@ -64,9 +64,15 @@ def build_scenario(base, case, seed):
 
 
 def summarize_history(history):
-    """Return the honest keys' p99 to the model in each round, and their refused reveals."""
+    """Return the honest keys' p99 to the model by round, and how many a fault hit or refused."""
     honest_indexes = range(history.plan.honest_worker_count)
+    faults = history.select_events(FaultInjected)
+    faulty_nodes = {name for fault in faults for name in fault.affected_nodes}
     return {
+        "faulty_home_count": sum(
+            fetch.worker_index in honest_indexes and fetch.last_home in faulty_nodes
+            for fetch in history.select_events(RoundFetch, FAULT_ROUND_NUMBER - 1)
+        ),
         "p99_s": [
             compute_percentiles_s(
                 fetch.model_ms
