@@ -119,6 +119,19 @@ def test_rolling_restart_of_all_servers_moves_no_deadline(first_ms):
     assert (result.status.extension_ms, count_late_receipts(result)) == (0, 0)
 
 
+@pytest.mark.parametrize("seed", range(12))
+def test_restart_as_soon_as_the_previous_server_is_healthy_moves_no_deadline(seed):
+    rng, faults = random.Random(seed), []
+    start_ms = rng.choice([WINDOW_MS, DEADLINE_MS]) - rng.randint(-500, 8000)
+    for name in (names := list_node_names(rng.choice([3, 5]))):
+        end_ms = start_ms + rng.choice([rng.randint(1500, 2000), rng.randint(2000, 7000)])
+        faults.append(Fault("kill", name, start_ms, end_ms))
+        faults.append(Fault("kill", LOG, start_ms, start_ms + rng.randint(0, 1500)))
+        start_ms = end_ms + 200  # its first heartbeat is logged
+    result = run_round(faults, len(names), seed)
+    assert (result.status.extension_ms, count_late_receipts(result)) == (0, 0)
+
+
 @pytest.mark.parametrize(
     ("first_fault", "second_fault", "is_repeated"),
     [
