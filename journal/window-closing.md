@@ -57,6 +57,8 @@ has the only copy of a reveal. The probe has no TLS handshake, which would need 
 length, and a commit window for 20 s more than its own. Before, each outage left 5 s for commits, without a limit. Ignoring a fifth outage altogether
 was rejected: whoever can cause five could then void a round's rewards, and could still hold the round with one long outage.
 
+Endless floods, pauses, queues and log outages, each in three rhythms, stay within that bound in the simulation. Without the limit of four, 9 of those 12 fail.
+
 **Arrival times from the kernel** stay. Without them, a paused node of `tests/storage/test_receive_buffers.py` or K4 loses every reveal in its sockets.
 
 ## A cut between storage and the log
@@ -84,6 +86,12 @@ In the first pair, validators could testify that they reached no storage. That n
 
 Keeping the deadline exposed a loss that the repetition had hidden. During the cut, the writer logs every node as stopped, so the seal followed the first five
 of nine that returned, without the others' reveals. Once stops leave no quorum, the seal now ignores them.
+
+| Without | Simulated cuts that fail, of 12 |
+|---|---|
+| The contacts of workers | 12 |
+| Those of the peers | 11 |
+| The distrust of stops | 6 |
 
 ## The clients in the simulation
 
@@ -115,6 +123,10 @@ rounds each. The two versions ran side by side. No run had peak load.
 
 Every reveal that was sent by send-by counted. One of the later ones was lost with the three nodes; its sender waits 1.5 s per node. With three hosts, the seal
 probably waits for the live nodes, which give the third copy 3.5 s. The last row is slower because the outage is now known to be one of storage, which repeats the whole window.
+
+The manual's rolling restart was then run as written, in 16 rounds of three hosts with default timeouts and windows of 14 s. Both nodes of a host got SIGTERM, and the next host followed as soon
+as both were healthy, after 0.6-7.1 s. The first began between 6.8 s before and 0.1 s after a deadline: ten times the commits', six times the reveals'. No deadline moved, the ten timely workers of each
+round got both receipts, and none of the 64 late messages counted. Neither did a deadline move in 500 simulated restarts of three or five hosts.
 
 `devtools/simulation/deadlines.py` runs the planner and the state machine with 1 to 9 nodes, eight kinds of node fault, and log outages. In 2,000 rounds
 with new seeds, every message that was sent by send-by counted, and no minority, flood or log outage moved a reveal deadline. An earlier batch of 2,100 had found one of the

@@ -25,3 +25,19 @@
   on that node after 15 s instead of 3 s. Neither was measured.
 - **Tests:** `tests/storage/test_commit_bursts.py`, and
   `tests/client/test_home.py::test_hedged_request_is_repeated_only_until_a_node_accepts_its_connection`
+
+## Can it still happen?
+
+The window closed in every finished run, and no commit was lost. An overload still extends it by minutes. Each key's commit is logged once, so that load ends.
+
+| Run with 2,000 workers and three TLS storage nodes | The commits closed | Commits |
+|---|---|---|
+| `bench` with 8 validators, all on three cores; two rounds | at the deadline | all |
+| Real clients commit at send-by, with all servers on one core | 145 s late | all |
+| The same, with one node killed | 111 s late | all |
+| The same, beside six busy loops on that core | stopped 170 s after the deadline | 835, and 4.7 more each second |
+
+Other tests shared the cores for parts of the first two rows. In the second, a node accepted 22,000 connections, of which 3,000-3,500 carried a request. In the third, 86% of its
+profile was outside Python, probably in TLS handshakes. The clients ran in two saturated processes, so they may have abandoned more handshakes than separate machines would.
+
+A wrong guess: that the 3 s limit of a connection attempt causes this. With 15 s, a node accepted 14,700 connections, and the window closed 128 s late.
