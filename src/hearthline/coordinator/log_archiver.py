@@ -131,7 +131,7 @@ class LogArchiver:
                 failure_count, self.failure = 0, None
             except (HearthlineError, OSError) as error:
                 message = error.refusal.message if isinstance(error, RefusedError) else str(error)
-                if self.failure is None:
+                if message != self.failure:
                     _logger.warning("cannot archive the log: %s", message)
                 failure_count, self.failure = failure_count + 1, message
                 self._failed_attempt = self._attempt_count
