@@ -64,7 +64,7 @@ have skipped as much. This deleted `usage-limits.json`, restore points, the rewr
 
 Seconds from the reveal deadline to finality, in rounds 2 to 6 of three alternating runs with the tiny model, 11 updates, 4 validators and 3 coordinators, on five
 cores of a shared machine. Its load moved all three between about 0.3 and 0.8 s, so the comparison resolves no difference below that. A run with 40 workers was
-discarded: five cores trained only half of them in time. Large pools were not measured.
+discarded: five cores trained only half of them in time. [With 2,000 scripted workers](../docs/performance.md#log-archive), the difference is within the noise too; 4,000 with TLS saturated the load generators on three cores.
 
 | | Mean | Median | Worst | Round 1, which is cold |
 |---|---|---|---|---|
@@ -76,7 +76,8 @@ Those rounds added 12-20 kB each to the archive.
 
 `benchmarks.total_loss` passed on seeds 1000 to 1049: 150 losses of all coordinators and the operator's directory, 15 of them directly after a restore, in pools
 with 346 rounds, 292 settlements, 409 deposits and 193 added segments. Nine final rounds were lost, none older than 0.3 s. Frequent commands archived most rounds
-at once, so the test now stops them before a loss at finality. Nine further seeds passed with that change, under the certification rules.
+at once, so the test now stops them before a loss at finality. With that change, the certification rules and the fence, seeds 7000 to 7049 passed: 150 losses, 8 of them directly after a restore, with 381 rounds,
+278 settlements, 405 deposits and 198 segments. Thirteen final rounds were lost, none older than 0.2 s.
 The test failed in one of two runs without the skip of the open round's batches, and in both without the wait of operator entries.
 
 ## What went wrong
