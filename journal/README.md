@@ -18,6 +18,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Deferring pay instead of taking it](deferred-pay.md)
 - [Floating-point reports that cannot delay a round](row-repeats.md)
 - [Contested screening under open training](open-screening.md)
+- [Bounding the delay of silent validators](silent-validators.md)
 - [Further jobs on one ledger](jobs.md)
 
 ## Protocol version 4

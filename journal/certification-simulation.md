@@ -92,21 +92,35 @@ it took 0.9-1.6 s against 1.1-1.4 s. The noise exceeds the difference.
 
 Against the same round without colluders. No honest validator was suspended or lost stake in any run.
 
-| Validators, workers | Without colluders | Most added without a loss of stake | Strategies and seeds |
+| Validators, workers | Without colluders | Most added without a loss of stake | Before [the changes](silent-validators.md) |
 |---|---|---|---|
-| 12, 8 | 4.5-5.0 s | 0.71 s | all, two seeds |
-| 12, 500 | 5.1-5.3 s | 0.57 s | all, seeds 1 and 2 |
-| 40, 20 | 4.6 s | **1.33 s** | ten, two seeds |
-| 40, 2,000 | 4.9-5.0 s | **1.21 s** | all, seeds 1 and 2 |
-| 400, 60 | 2.9 s | 0.75 s | all, one seed |
-| 400, 20,000 | 3.8 s | **1.26 s** | eight, one seed |
+| 12, 8 | 4.5 s | 0.33 s | 0.71 s |
+| 12, 500 | 5.0 s | 0.25 s | 0.57 s |
+| 40, 20 | 4.7 s | 0.80 s | 1.33 s |
+| 40, 2,000 | 5.0 s | 0.72 s | 1.21 s |
+| 400, 60 | 2.8 s | 0.35 s | 1.18 s |
+| 400, 20,000 | 2.9 s | 0.43 s | 1.26 s |
 
-False divergences, accused rows and false or missing replays add at most 0.32 s; false divergences added about 5 s in version 4. The goal of 1 s is
-missed by `answer_last`, `answer_never` and `stall_selectively`, which cannot be told from a slow link. We guessed that the grace period was the cause.
-Halving `grace_ms` lowered the usual delay from 0.7 to 0.3 s, but the worst of four seeds stayed (1.25 and 1.27 s): a silent assignee of a sum or of a
-step vote is replaced in sequence too. Grace is what keeps four colluders from locking a leaf, so it stays.
+All 27 strategies ran on seed 4000. With 40 validators, and with 400 and 60 workers, the three silent ones also ran on seeds 4001-4003. The last column has other seeds.
+Silence is always the worst.
 
 An uncovered round waits for no replay: with 29 s replays, 2,000 workers took as long as with 5 s ones, also when the colluders answered none.
+Idle reservations once made a round drop its sample and wait for votes that started when the commits closed: 22.3 s instead of 0.4 s in
+`test_idle_reservations_start_no_late_replay_beside_a_sample`. Now the sample stands if one of its keys commits, and an unvetted key that drew no vote has no weight.
+A round in which no sampled key commits still waits, since it could merge nothing else. Its commitments are covered.
+
+## After the changes to grace and backups
+
+Seed 4000, 400 validators, no violation in any run.
+
+| Run | Result |
+|---|---|
+| `weight`: 30% of 1,000 keys, partial shards, 100 rounds | False weight 0.117%; 88% of the rounds fall back |
+| `fallback`: `contradict_samples` with new keys, 400 workers, 100 rounds | 3% fall back |
+| `fallback`: `refute_samples`, 400 workers, 100 rounds | 2% fall back |
+| `work`: 100,000 workers, batches of 64 and of 16 | At most 35.4 and 44.2 evaluations, and 23 and 21 replays |
+
+No rule of the sample changed, so 3% against the earlier 10% is the noise of 100 rounds. We calculate a mean of 4.5%.
 
 ## Pay
 

@@ -38,7 +38,9 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         int,
         describe_setting("Time from send-by to the deadline, in which a message can be repeated."),
     ] = 5_000
-    grace_ms: Annotated[int, describe_setting("Grace period for each silent seat of a leaf.")] = 300
+    grace_ms: Annotated[
+        int, describe_setting("Grace period per silent seat of a leaf, up to three.")
+    ] = 300
     task_timeout_ms: Annotated[
         int,
         describe_setting("Time beyond its estimated cost after which a task gets new validators."),
