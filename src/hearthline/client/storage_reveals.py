@@ -208,8 +208,9 @@ class RevealUpload:
 
     async def _wait_for_fault(self) -> None:
         """Return when another node should be tried. Of several transfers, keep the best."""
-        if not self._has_time_to_move():  # the first probe needs a new connection
-            await asyncio.sleep(self._get_probe_interval_s())
+        if not self._has_time_to_move():  # the first probe's new connection can wait for the peak
+            remaining_s = self._deadline_s - time.monotonic()
+            await asyncio.sleep(min(self._get_probe_interval_s(), remaining_s))
         while True:
             await asyncio.sleep(self._get_probe_interval_s())
             tasks = list(self._transfers)
