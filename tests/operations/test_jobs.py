@@ -197,12 +197,15 @@ def test_archive_restores_both_jobs_into_a_new_directory(nodes, model_path, tmp_
             assert json.loads((path / "adapter_config.json").read_text())["r"] == rank
 
 
-@pytest.mark.parametrize("is_shared", [False, True])
-def test_backup_from_before_a_job_reuses_no_batch_of_it(nodes, model_path, tmp_path, is_shared):
+@pytest.mark.parametrize("sharing", ["none", "start", "addition"])
+def test_backup_from_before_a_job_reuses_no_batch_of_it(nodes, model_path, tmp_path, sharing):
     pool, backup_path = nodes.pool, tmp_path / "backup"
     invoke_json("pool", "backup", pool.path, backup_path)
-    data_path = write_chats(tmp_path / "second.jsonl", 0 if is_shared else 1)
+    data_path = write_chats(tmp_path / "second.jsonl", 0 if sharing == "start" else 1)
     start_job(pool, model_path, data_path)
+    if sharing == "addition":
+        invoke_json("pool", "add-data", pool.path, write_chats(tmp_path / "added.jsonl", 0, 3))
+    is_shared = sharing != "none"
     lost_job = list_jobs(pool)[1][0]
     invoke_json("pool", "backup", pool.path, tmp_path / "later-backup")
     number = run_round(pool).header.round_number

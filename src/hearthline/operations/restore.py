@@ -261,7 +261,7 @@ def _rebase_inputs(
         segments.mark_lost_withdrawals(pool_path, backup_path)
         records = segments.read_segment_records(pool_path, ())
         # A lost job has disclosed the held-out text that it shared, in an order of its own.
-        shared_roots = (item.shared_batch_counts for item in read_job_records(pool_path).values())
+        shared_roots = (record.shared_roots for record in records)
         key_paths = (backup_path or pool_path).glob(f"{layout.NODES_DIRECTORY}/*/key")
         history = history._replace(
             segments=[record.segment for record in records],

@@ -42,6 +42,7 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     held_out_share: float | None = None  # of segment 0, for later ones; None up to release 0.4.0
     held_out_fingerprints: bytes | None = None  # a subset; None up to release 0.4.0
     job_id: Digest | None = None  # the `held_out_digest` of its job's segment 0; None in job 1
+    shared_roots: tuple[Digest, ...] = ()  # of other jobs' segments whose held-out text it may have
 
     @property
     def excludes_documents(self) -> bool:

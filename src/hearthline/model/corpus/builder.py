@@ -161,6 +161,7 @@ class SegmentBuilder:
             held_out_share=None if self._records else share,
             held_out_fingerprints=spool.fingerprints[held_out].tobytes(),
             job_id=self._records[0].job_id if self._records else job_id,
+            shared_roots=tuple(self._other_jobs.shared_roots) if self._other_jobs else (),
         )
         write_segment_record(self._pool_path, record)
         return built

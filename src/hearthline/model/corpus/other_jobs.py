@@ -79,6 +79,7 @@ class OtherJobs:
         may_reuse: bool,
     ) -> None:
         self.shared_batch_counts: dict[Digest, int] = {}  # see `JobRecord`
+        self.shared_roots: list[Digest] = []  # see `SegmentRecord`
         self.has_disclosed_documents = False  # that `may_reuse` would have kept
         self._pool = pool
         self._count_private_batches = count_private_batches
@@ -179,9 +180,11 @@ class OtherJobs:
     def _count_batches(self, records: Sequence[SegmentRecord], *, is_shared: bool) -> list[int]:
         """Return how many of each segment's last batches count as private."""
         segments = [record.segment for record in records]
+        roots = [segment.held_out_root for segment in segments]
+        self.shared_roots += roots if is_shared else ()
         if self._may_reuse or not is_shared:
             return [segment.held_out_batch_count for segment in segments]
-        logged = self._count_private_batches([segment.held_out_root for segment in segments])
+        logged = self._count_private_batches(roots)
         self.shared_batch_counts |= logged
         # Rounds that a restore has lost may have used any batch of a segment that is not pending.
         return [
