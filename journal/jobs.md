@@ -44,7 +44,7 @@ Not carried over from `add-data`: the removal of public passages from a held-out
 **The running job keeps disclosing while the next is fitted.** A margin of some rounds would waste the scarcest data, and still be a guess. So when the
 comparison finds shared text, it first logs `AwaitJob`, and then reads the counts. `StartJob` repeats them, and is refused if a `pool resume` let rounds use more. A plain pause
 would do too, but a repeated command could not tell its own pause from the operator's. A lost job has disclosed shared text in its own order, which no skip of
-batches covers, so a lossy restore withdraws the segments that it shared.
+batches covers, so a lossy restore withdraws the segments that it shared. The first version recorded that only for a job's first segment, and missed `add-data`.
 
 ## Interruptions
 
@@ -67,5 +67,11 @@ One run on three cores, with default settings, three validators and four workers
 | From the logged job until a worker trained, and until a validator had passed its self-test | 5.6, 5.6 |
 | Until the job's first model was final, with 4 of 4 updates merged | 25 |
 
-A third job's first round passed the four audits that the second had left. A worker loads before it reserves, since an unused slot costs the next round's weight. With a
+A third job's first round passed the four audits that the second had left.
+
+A second run, with three coordinators, three storage nodes and `reuse_held_out`, went from `tiny` to SmolLM2-135M-Instruct. The command took 340 s beside other tests, and rounds
+continued. Four workers and a validator then shared the three cores: the workers were ready after 44 to 90 s, one of them with the download, and the validator after
+108 s. Two workers skipped the first round, which was final after 207 s and verified.
+
+A worker loads before it reserves, since an unused slot costs the next round's weight. With a
 large model, it can therefore miss the first round. Downloading during the round before would shorten that, and was not built.

@@ -9,6 +9,7 @@ from playwright.async_api import expect
 from hearthline.protocol import entries
 from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.crypto import get_public_key, sign_message
+from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.scoring.measurements import ScoringConfig
 from tests.coordinator.test_dashboard import (
     find_cells,
@@ -99,6 +100,72 @@ async def test_missed_round_has_the_row_that_rewards_prints(cluster):
         history = find_section(page, "History")
         await expect(find_cells(history, "Round").first).to_have_text(str(number))
         await expect(find_cells(history, "Why").first).to_contain_text("No commitment.")
+
+
+async def test_history_keeps_each_missed_round_with_its_reason(cluster):
+    key, expected = get_public_key(derive_key("worker", 1)), {}
+
+    async def end_empty_round():
+        await cluster.close_commits()
+        return (await cluster.finish_round()).round_number
+
+    expected[(await cluster.run_round(1)).round_number] = "before_first_round"
+    await cluster.run_round(2)
+    expected[(await cluster.run_round(1)).round_number] = "no_reservation"
+    window_ms = 500
+    while "late_commit" not in expected.values():
+        opening = await cluster.open_round(window_ms := 2 * window_ms)
+        reservation = asyncio.create_task(cluster.reserve_slot(opening, 1))
+        await end_empty_round()
+        with contextlib.suppress(RefusedError):  # on a slow machine, it is late
+            await reservation
+            expected[opening.round_number] = "late_commit"
+    await cluster.change_parameters(max_workers=1)
+    expected[(await cluster.run_round(1)).round_number] = "pool_full"
+    await cluster.change_parameters(max_workers=100)
+    for _ in range(10):
+        await cluster.open_round(1)
+        await end_empty_round()
+
+    url = cluster.urls["coordinator-0"]
+    statement = await asyncio.to_thread(invoke_json, "rewards", url, "--key", key, "--rounds=100")
+    absences = {number: statement["absences"][str(number)] for number in expected}
+    assert {number: item["reason"] for number, item in absences.items()} == expected
+    assert "pool_full: The key had no slot" in await read_output(
+        "rewards", url, "--key", key, "--rounds=11"
+    )
+    async with open_page(cluster) as page:
+        await look_up_key(page, key)
+        history = find_section(page, "History")
+        await history.locator("tr", has_text="Further missed rounds.").get_by_role("link").click()
+        for number in (
+            number for number, reason in expected.items() if reason != "before_first_round"
+        ):
+            row = history.locator("tr", has=page.get_by_role("link", name=str(number), exact=True))
+            await expect(row).to_contain_text(absences[number]["explanation"])
+
+
+async def test_round_that_only_audits_is_no_fault_of_the_key(cluster):
+    await cluster.run_round(40)  # too many for the round's own replays
+    await cluster.change_parameters(max_rounds=1)
+    number = (await cluster.open_round(1)).round_number
+    await cluster.close_commits()
+    await cluster.finish_round()
+    absence = await cluster.client.get_absence(number, get_public_key(derive_key("worker", 1)))
+    assert absence.reason == "no_training"
+
+
+async def test_visitor_learns_how_to_join_and_what_it_pays(cluster):
+    header = await cluster.run_round(2)
+    async with open_page(cluster) as page:
+        panel = page.locator("#join")
+        await expect(panel).to_contain_text("rank 1 for simulated (job 1)")
+        url, pool_id = cluster.urls["coordinator-0"], cluster.pool.pool_id
+        await expect(panel).to_contain_text(f"hearthline worker {url} --pool-id {pool_id} --check")
+        await expect(panel).to_contain_text("up to 900,000,000 per round")
+        await expect(panel).to_contain_text(
+            f"paid {header.worker_reward // header.paid_count:,} per update"
+        )
 
 
 async def test_stake_below_the_minimum_is_not_shown_as_drawn(cluster):

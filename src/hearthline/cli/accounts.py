@@ -96,6 +96,8 @@ def _print_worker_rounds(statement: "Statement[UpdateResult]") -> None:
     reasons = {result.zero_reason for result in rounds.values() if result}
     for reason in sorted(filter(None, reasons)):
         typer.echo(f"{reason}: {explain_zero(reason)}")
+    for absence in dict.fromkeys(statement.absences.values()):
+        typer.echo(f"{absence.reason}: {escape_text(absence.explanation)}")
     if any(str(row[-1]).startswith("no_payout") for row in rows):
         typer.echo("no_payout: The update was accepted, but its reward rounds to 0.")
     for text, items in itertools.groupby(statement.explanations.items(), operator.itemgetter(1)):
@@ -127,6 +129,8 @@ def _describe_outcome(result: "UpdateResult") -> str:
 
 
 def _describe_absence(statement: "Statement[ResultT]", round_number: int, default: str) -> str:
+    if absence := statement.absences.get(round_number):
+        return f"{default} ({absence.reason})"
     return "lost in a restore" if round_number in statement.lost_rounds else default
 
 

@@ -17,6 +17,7 @@ from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.messages import LeaveRequest, PayoutAddress
 from hearthline.protocol.records import Phase, PoolInfo, UpdateResult
+from hearthline.protocol.scoring.absences import Absence
 
 ResultT = TypeVar("ResultT")
 
@@ -37,6 +38,7 @@ class Statement(msgspec.Struct, Generic[ResultT], frozen=True):
     lost_rounds: list[int]  # those of `rounds` that a restore lost
     minimum_stake: int
     explanations: dict[int, str] = {}  # by round, of a worker's deferred or unmerged updates
+    absences: dict[int, Absence] = {}  # by round, of those that a worker has missed
 
 
 async def fetch_optional(request: Awaitable[ResultT]) -> ResultT | None:
@@ -74,13 +76,18 @@ async def fetch_statement(
 async def add_explanations(
     client: CoordinatorClient, statement: Statement[UpdateResult]
 ) -> Statement[UpdateResult]:
-    """Return a worker's `statement` with the reasons for deferred pay and for missing weight."""
+    """Return a worker's `statement` with the reasons for deferred pay, no weight and absences."""
     explanations = {
         number: await client.get_update_explanation(number, statement.account.key)
         for number, result in statement.rounds.items()
         if result and (result.deferral_reason or result.no_weight_reason)
     }
-    return msgspec.structs.replace(statement, explanations=explanations)
+    absences = {
+        number: await client.get_absence(number, statement.account.key)
+        for number, result in statement.rounds.items()
+        if result is None and number not in statement.lost_rounds
+    }
+    return msgspec.structs.replace(statement, explanations=explanations, absences=absences)
 
 
 def describe_vetting(account: Account) -> str:

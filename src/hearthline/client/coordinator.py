@@ -55,6 +55,7 @@ from hearthline.protocol.records import (
     StorageKeys,
     UpdateResult,
 )
+from hearthline.protocol.scoring.absences import Absence
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -157,6 +158,10 @@ class CoordinatorClient(StatusClient):
     async def get_update_explanation(self, round_number: int, key: PublicKey) -> str:
         """Return why the update of `key` earned zero, is deferred or was not merged, if so."""
         return await self.send_request(f"/v1/rounds/{round_number}/updates/{key}/explanation", str)
+
+    async def get_absence(self, round_number: int, key: PublicKey) -> Absence:
+        """Return why a final round has no commitment of `key`."""
+        return await self.send_request(f"/v1/rounds/{round_number}/updates/{key}/absence", Absence)
 
     async def get_validator_result(self, round_number: int, key: PublicKey) -> ValidatorResult:
         """Return a validator's statement for a final round; `not_found` if it was not drawn."""

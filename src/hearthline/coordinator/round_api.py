@@ -14,6 +14,7 @@ from hearthline.compat import views
 from hearthline.coordinator import round_tables
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
+from hearthline.coordinator.ledger_tables import read_entries
 from hearthline.coordinator.round_tables import ResultKind, RoundMetadata
 from hearthline.protocol.committees.records import AuditResult, DisputeRecord, ValidatorResult
 from hearthline.protocol.crypto import Count, PublicKey, Signature
@@ -29,6 +30,7 @@ from hearthline.protocol.records import (
     RoundRecord,
     UpdateResult,
 )
+from hearthline.protocol.scoring.absences import Absence, explain_absence
 from hearthline.protocol.scoring.explanations import explain_result
 from hearthline.protocol.version import PROTOCOL_VERSION
 
@@ -76,6 +78,13 @@ class _KeyQuery(RoundQuery):
 class _PageQuery(RoundQuery):
     after: PublicKey | None = None
     limit: PageSize = MAX_PAGE_SIZE
+
+
+class _AdmissionFacts(msgspec.Struct):
+    """Fields of an opening and of diagnostics, of any protocol version."""
+
+    capacity: int | None = None
+    was_full: bool | None = None
 
 
 class _Disclosure(NamedTuple):
@@ -173,6 +182,23 @@ async def get_update_explanation(coordinator: Coordinator, parameters: _KeyQuery
     if header.protocol_version == PROTOCOL_VERSION:  # earlier versions had other limits
         rules = msgspec.json.decode(metadata.body["challenge"], type=RoundChallenge).rules
     return explain_result(result, header, rules)
+
+
+@ENDPOINTS.add_endpoint("GET", _ROUND + "/updates/{key}/absence", Absence, is_immutable=True)
+async def get_absence(coordinator: Coordinator, parameters: _KeyQuery) -> Absence:
+    """Get why a final round has no commitment of a key; `not_found` if it has one."""
+    replica, number, key = coordinator.replica, parameters.round_number, parameters.key
+    metadata = await get_final_metadata(coordinator, number)
+    if await replica.archive.find_result(number, "updates", key):
+        raise RefusedError(ErrorCode.NOT_FOUND, f"key {key} has committed in round {number}")
+    entries = await replica.database.run_query(read_entries, key, number, 1, is_bulk=True)
+    diagnostics = msgspec.json.encode(metadata.unhashed_fields.get("diagnostics") or {})
+    return explain_absence(
+        capacity=msgspec.json.decode(metadata.body["opening"], type=_AdmissionFacts).capacity,
+        has_slot=key.encode() in bytes(metadata.body.get("idle_slots", b"")),
+        was_full=msgspec.json.decode(diagnostics, type=_AdmissionFacts).was_full,
+        has_earlier_round=bool(entries),
+    )
 
 
 @ENDPOINTS.add_endpoint("GET", f"{_ROUND}/validators", list[ValidatorResult], is_immutable=True)

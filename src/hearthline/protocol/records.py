@@ -326,6 +326,7 @@ class RoundDiagnostics(msgspec.Struct, frozen=True):
     timeline_ms: dict[str, int]
     reveals_per_second: list[int]  # from the commit deadline on
     max_token_count: int  # the largest self-reported count of an unsuspended validator
+    was_full: bool | None = None  # no slot was left for a ticket; None before version 5
 
 
 class RoundRecord(msgspec.Struct, frozen=True):

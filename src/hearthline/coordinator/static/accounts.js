@@ -13,7 +13,7 @@ import { isRoundLost } from "./rounds.js";
 import { fetchAttributedEntries } from "./vesting.js";
 
 const PAGE_SIZE = 25;
-const RECENT_ROUND_COUNT = 10; // as in `hearthline rewards`, these have a row even without an entry
+const MAX_GAP_ROW_COUNT = 10; // of consecutive missed rounds; a link leads to the earlier ones
 const SENT_PREFIX_LENGTH = 3;
 const UNKNOWN_KEY = "No final round has this key. A new worker appears here once its first round is "
   + "final. Otherwise, compare the key with the one that `hearthline rewards` prints.";
@@ -36,8 +36,7 @@ export function createUnresolvedKeyView(keys) {
 export async function createAccountView(status, key, before) {
   const [account, parameters] = await Promise.all([`accounts/${key}`, "parameters"].map(fetchJson));
   const entries = await fetchAttributedEntries(account, Number(before ?? Infinity), PAGE_SIZE + 1);
-  const shownEntries = [...entries.slice(0, PAGE_SIZE), ...before ? [] : listEmptyEntries(account, entries)]
-    .sort((first, second) => second.round_number - first.round_number);
+  const shownEntries = addMissedRounds(entries, Math.min(account.last_round + 1, before ?? Infinity));
   const rows = await Promise.all(shownEntries.map((entry) => fetchEntryRow(status, account, entry)));
   const summary = createElement("dl", {}, ...createDefinitions({
     [`Balance after round ${account.last_round}`]: account.balance,
@@ -67,11 +66,25 @@ export async function createAccountView(status, key, before) {
   ];
 }
 
-// Returns an entry for each recent round that `entries` lack.
-function listEmptyEntries({ last_round: lastRound }, entries) {
-  return Array.from({ length: Math.min(RECENT_ROUND_COUNT, lastRound) }, (_, index) => lastRound - index)
-    .filter((number) => !entries.some((entry) => entry.round_number === number))
-    .map((number) => ({ round_number: number, worker_reward: 0, validator_reward: 0, transfers: [], parts: {} }));
+// Returns a page of `entries`, which precede round `end`, with an empty one for each missed round.
+// Rounds before the key's first one are listed only while they are recent, as in `hearthline rewards`.
+function addMissedRounds(entries, end) {
+  const page = [];
+  const addRounds = (first, last) => {
+    for (let number = last; number >= first; number--) {
+      page.push({ round_number: number, worker_reward: 0, validator_reward: 0, transfers: [], parts: {} });
+    }
+  };
+  let next = end;
+  for (const entry of entries.slice(0, PAGE_SIZE)) {
+    const first = Math.max(entry.round_number + 1, next - MAX_GAP_ROW_COUNT);
+    addRounds(first, next - 1);
+    if (first > entry.round_number + 1) page.push({ gap: [entry.round_number + 1, first - 1] });
+    page.push(entry);
+    next = entry.round_number;
+  }
+  if (entries.length <= PAGE_SIZE) addRounds(Math.max(1, end - MAX_GAP_ROW_COUNT), next - 1);
+  return page;
 }
 
 function createRewardStatus(parts) {
@@ -82,6 +95,10 @@ function createRewardStatus(parts) {
 }
 
 async function fetchEntryRow(status, { key, stake }, entry) {
+  if (entry.gap) {
+    const link = createElement("a", { href: `#${key}/${entry.gap[1] + 1}` }, entry.gap.join("–"));
+    return [link, 0, ...Array(5).fill(null), "Further missed rounds."];
+  }
   const number = entry.round_number;
   if (isRoundLost(status, number)) return [createRoundLink(number), 0, ...Array(5).fill(null), "Lost in a restore."];
   const [update, validator] = await Promise.all([
@@ -94,8 +111,11 @@ async function fetchEntryRow(status, { key, stake }, entry) {
     .map((name) => entry.transfers.reduce((sum, transfer) => sum + (transfer[name] ?? 0), 0));
   const explanation = (update?.deferral_reason || update?.no_weight_reason)
     && await fetchFinal(`rounds/${number}/updates/${key}/explanation`);
+  const isAbsent = !update && (!stake || entry.transfers.length > 0);
+  const absence = isAbsent && await fetchFinal(`rounds/${number}/updates/${key}/absence`);
   const reasons = [
-    !update && (!stake || entry.transfers.length > 0) && "No commitment.",
+    isAbsent && "No commitment.",
+    absence?.explanation,
     stake && !validator && "Not drawn.",
     explanation || (update && `Update ${describeUpdate(update)}.`),
     update?.zero_reason && explainZero(update.zero_reason),

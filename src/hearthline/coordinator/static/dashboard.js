@@ -6,6 +6,7 @@ import {
   createDefinitions, createDigest, createElement, createPageLinks, createPlaceholder, formatValue,
   setContent,
 } from "./elements.js";
+import { renderJoinPanel } from "./join.js";
 import { explainFallback, formatLoss, linkKeys } from "./results.js";
 import { createRoundTable, subtractRounds } from "./rounds.js";
 import { lookUpText, navigateTo, renderRoute } from "./routes.js";
@@ -19,7 +20,7 @@ const TABLE_ROUND_COUNT = 10;
 
 const INITIAL_STATE = {
   pool: null, status: null, totals: null, tree: null, receivedAt: 0, opening: null, headers: [],
-  evaluation: null, jobs: {},
+  evaluation: null, jobs: {}, parameters: null,
 };
 const state = { ...INITIAL_STATE, historyId: null };
 
@@ -35,16 +36,16 @@ async function refreshDashboard() {
   if (status.storage_version !== state.status?.storage_version) state.pool = await fetchJson("pool");
   const hasChanged = status.version !== state.status?.version;
   if (hasChanged) await fetchNewHeaders(status);
-  const [tree, totals] = await Promise.all(["tree", "totals"].map(fetchJson));
+  const [tree, totals, parameters] = await Promise.all(["tree", "totals", "parameters"].map(fetchJson));
   const openingNumber = tree?.round_number ?? status.round_number;
   if (openingNumber !== (state.opening?.round_number ?? 0)) {
     state.opening = await fetchJson(`rounds/${openingNumber}/opening`);
   }
   // The tree can be of the last round of the job before.
-  for (const number of [status.job_number, getJobNumber(state.opening)]) {
+  for (const number of [status.job_number, status.next_job_number, getJobNumber(state.opening)]) {
     if (!state.jobs[number]) state.jobs = { ...state.jobs, [number]: await fetchJson(`jobs/${number}`) };
   }
-  Object.assign(state, { status, totals, tree, receivedAt });
+  Object.assign(state, { status, totals, parameters, tree, receivedAt });
   renderStatus(state);
   renderOverview(state);
   await renderRoute({ ...state });
@@ -60,6 +61,7 @@ function renderOverview({ jobs, status, headers, evaluation, tree, opening }) {
   overview.hidden = location.hash !== "";
   if (overview.hidden) return; // a hidden chart has no width
   renderLoss(headers.filter((header) => getJobNumber(header) === status.job_number), evaluation);
+  renderJoinPanel(state);
   renderHeaders(headers);
   renderTreePanels(tree, opening, jobs[getJobNumber(opening)].model, headers.at(-1)?.round_number);
 }

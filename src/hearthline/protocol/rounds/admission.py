@@ -72,6 +72,11 @@ class Admission:
         return self._opening.ticket_bits
 
     @property
+    def is_full(self) -> bool:
+        """Whether no slot is left for a further ticket."""
+        return self._count_open_slots() <= len(self._tickets)
+
+    @property
     def next_ticket_bits(self) -> int:
         """The next round's difficulty: half the work that this round's slots cost."""
         return max(self._opening.ticket_bits, self._displaced_bits) - 1

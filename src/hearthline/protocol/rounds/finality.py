@@ -114,6 +114,7 @@ def finalize_round(
         timeline_ms=round_.timeline_ms | {"final": pool.time_ms},
         reveals_per_second=round_.reveals_per_second,
         max_token_count=max(token_counts, default=0),
+        was_full=round_.submissions.admission.is_full,
     )
     return RoundRecord(header, body, signature, diagnostics)
 
