@@ -40,4 +40,7 @@ The window closed in every finished run, and no commit was lost. An overload sti
 Other tests shared the cores for parts of the first two rows. In the second, a node accepted 22,000 connections, of which 3,000-3,500 carried a request. In the third, 86% of its
 profile was outside Python, probably in TLS handshakes. The clients ran in two saturated processes, so they may have abandoned more handshakes than separate machines would.
 
+That `bench` found no violation, but its reveals overloaded the three cores: the rounds were final about 240 s after the deadline, and 390 and 44 reveals were late. It counts
+294 and 26 of them as sent in time. In the eight traces that were read, the starved generator passed the last byte to its socket after the deadline.
+
 A wrong guess: that the 3 s limit of a connection attempt causes this. With 15 s, a node accepted 14,700 connections, and the window closed 128 s late.
