@@ -127,8 +127,9 @@ class CoordinatorConfig(_Section, frozen=True):
     ] = ""
     internal_listen: Annotated[str, Meta(description="HOST:PORT behind internal_url.")] = ""
     site: Annotated[
-        str, Meta(description="Its data center; empty: that of a storage node on the host of url.")
-    ] = ""
+        str | msgspec.UnsetType,
+        Meta(description="Its data center; by default that of a storage node on the host of url."),
+    ] = msgspec.UNSET
 
     def __post_init__(self) -> None:
         _check_addresses(self.url, self.listen)
