@@ -138,7 +138,7 @@ def _compute_late_ms(task: Sum) -> int:
 
 
 def count_replacements(leaf: Leaf) -> int:
-    """Return the backups that complete a committee's number of reports before the grace ends.
+    """Return the backups whose reports let `leaf` lock before the grace period ends.
 
     They replace only a wait for an overestimated backlog. In a slow pool, they would add to it.
     """
@@ -154,10 +154,10 @@ def count_replacements(leaf: Leaf) -> int:
         return 0  # the bound keeps colluders from preventing replacements by spacing their reports
     recent_ms = clock_ms - timeout_ms - progress.active_ms // 2
     expected = {item for item in leaf.backups if leaf.assigned_ms[item] > recent_ms}
-    expected = (expected - registry.unresponsive | leaf.reports.keys()) - registry.suspended
-    if (count := parameters.committee_size - len(expected)) <= 0:
+    if not (count := leaf.count_missing_lead(expected - registry.unresponsive | set(leaf.reports))):
         return 0
-    return max(0, min(count + 2, 3 * parameters.committee_size - leaf.draw_count))
+    count += 2 * SPARE_BACKUP_COUNT  # an absent backup lowers the lead
+    return max(0, min(count, 5 * parameters.committee_size - leaf.draw_count))
 
 
 class BackupPlanner:

@@ -101,6 +101,21 @@ class Agreement(OpenTask):
             count += 1
         return count
 
+    def count_missing_lead(self, reporters: Set[int]) -> int:
+        """Return the further reporters with which `reporters` need not wait for a backlog.
+
+        Colluders answer at once, and their workers can overload the honest assignees. So, as in a
+        vote, the reporters must lead the rest of a prefix by `committee_size`, or be a majority of
+        all validators. That bounds the risk whatever the timing.
+        """
+        size, suspended = self.registry.parameters.committee_size, self.registry.suspended
+        lead = 0
+        for validator in (item for item in self.assigned_ms if item not in suspended):
+            if (lead := lead + (1 if validator in reporters else -1)) >= size:
+                return 0
+        majority = (len(self.registry.keys) - len(suspended)) // 2 + 1
+        return max(0, min(size - lead, max(size, majority) - len(reporters - suspended)))
+
     def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:
         """Accept a report of one row per update."""
         return (
@@ -178,6 +193,8 @@ class Agreement(OpenTask):
         if len(self.reports.keys() - self.registry.suspended) < parameters.committee_size:
             return end_ms
         start_ms = max(self.progress.short_grace_start_ms, *self.assigned_ms.values())
+        if self.count_missing_lead(self.reports.keys()):
+            start_ms = max(start_ms, *(self.due_ms[item] for item in absent))
         return min(end_ms, start_ms + parameters.grace_ms)
 
     def _compute_full_grace_end_ms(self, absent: list[int]) -> float:

@@ -82,7 +82,7 @@ class Progress:
 
     @property
     def short_grace_start_ms(self) -> float:
-        """From when a leaf with a whole committee's number of reports waits for no backlog.
+        """From when a leaf with a whole committee's number of reports has a short grace period.
 
         Three quarters of the assignments must be answered, so that few honest members are slower.
         """
