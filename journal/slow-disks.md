@@ -15,4 +15,5 @@ A probe runs when the health check, which now also reads its byte back, takes 0.
 The node logs the result with its [link probes](slow-transfers.md), so the pool avoids it in the same way, and only for a minority of the hosts.
 Unlike a node with a slow link, it does not count itself among the copies of a reveal that it still receives.
 
-With three hosts, a copy beyond the write quorum had 3.5 s. It now has only 1.5 s from 1 s before the reveal deadline on, since the seal waits for it.
+With three hosts, a copy beyond the write quorum had 3.5 s. It now has only 1.5 s from 1 s before the reveal deadline on, since the seal waits for it,
+and 0.5 s at a node that has just stalled.

@@ -58,7 +58,8 @@ and at most 35 s after the deadline, so most figures of 0.4.0 are lower bounds.
   Only the first run of 0.4.0 and two new ones are valid controls.
 - "Throughout" begins up to 5 s into the commit window, and the three such rounds are consecutive, so a node may still be named from the previous one.
 - In the last row, 2, 1 and 1 reveals were late (0.4.0: 1, 3 and 2). All had begun in the last 1.3 s. No other round lost one (0.4.0: 11).
-- Round 1, without a fault, waits for the validators' first replays: 1.9 s in 0.4.0, and 3.3 and 3.8 s on the busier machine of the new runs. This was not examined further.
+- Round 1, without a fault, waits for the validators' first replays: 1.9 s in 0.4.0, and 3.3 and 3.8 s on the busier machine of the new runs.
+  It was no regression. Two alternating runs on three cores later took 9.2 and 13.4 s in 0.4.0, which waited for 12 replays, and 1.6 and 1.0 s in this version.
 - In the 4.2 s, the seal took 3.5 s.
 - No other node was ever named. In 3 of the 15 faulty rounds, the slow one was not named at finality.
 
@@ -71,6 +72,7 @@ and at most 35 s after the deadline, so most figures of 0.4.0 are lower bounds.
 
 ## Not solved
 
-- The seal waits up to `drain_timeout_ms` for a timely reveal that only the slow node has. It arrived after send-by, or its worker could not repeat it.
-- A slow disk, and a slow route from one validator to the only holder of a sum.
+- The seal waits up to `drain_timeout_ms` for a timely reveal that only the slow node has, if its worker cannot [repeat it](orphaned-reveals.md#a-slow-receiver).
+- A node that is slow only toward workers is not named; they just leave it.
+- A slow route from one validator to the only holder of a sum.
 - Wrong names under peak load or between continents were not measured. Each would cost the node's open sums, and its share of the load for 5 s.

@@ -88,7 +88,7 @@ class Replicator:
         count = min(context.parameters.replica_count, len(names))
         stall_timeout_s = self._compute_stall_timeout_s(blob)
         if context.write_quorum < count and not is_urgent:  # a slow node must not cost a copy
-            stall_timeout_s += self._compute_grace_s()
+            stall_timeout_s += self._compute_grace_s(names)
         policy = _build_policy(stall_timeout_s, count, context.write_quorum)
         policy = replace(policy, is_urgent=is_urgent, sites=peers.placement.sites)
         holders = await self._run_copies(blob, location, names, policy, is_cached, is_synced=True)
@@ -124,13 +124,14 @@ class Replicator:
         policy = _build_policy(self._compute_stall_timeout_s(blob), count, min_count)
         return await self._run_copies(blob, location, names, policy, is_cached, is_synced)
 
-    def _compute_grace_s(self) -> float:
+    def _compute_grace_s(self, names: list[str]) -> float:
         """Return the further wait for a copy beyond the write quorum: less once the round waits."""
         context, status = self._context, self._context.status
         grace_ms = context.parameters.storage_timeout_ms
         if status.phase not in (Phase.COMMIT, Phase.FINAL):
             remaining_ms = status.reveal_deadline_ms - context.coordinator.get_pool_time_ms()
-            grace_ms = min(grace_ms, max(grace_ms // 3, remaining_ms))
+            has_stalled = any(any(context.peers.health.get_rank(name)) for name in names)
+            grace_ms = min(grace_ms, max(0 if has_stalled else grace_ms // 3, remaining_ms))
         return grace_ms / 1000
 
     def _compute_stall_timeout_s(self, blob: BlobRef) -> float:
