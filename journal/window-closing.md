@@ -73,7 +73,11 @@ interruption. The answer of a peer in another site must follow, and it has that 
 | Workers carry a fresh signed time from the coordinators | Not built. It proves that a client is outside the cut, but a late worker simply carries none. |
 | A late reveal during the cut bars its key from the repeated window | Not built. Its sender waits until the cut has ended. |
 | Each long silence counts, and any worker ends it | Built first. A worker on an isolated host or site then hides a real outage from all others. |
-| **The same, if a peer answers too, and reference workers end none** | Those often share the storage nodes' network. Other workers inside a cut around all storage still hide it. |
+| **The same, if a peer answers too, and reference workers end none** | Those often share the storage nodes' network. Other workers inside a cut around all storage can still hide it. |
+
+A tester then put one client inside a cut around all nine nodes, and the round ended with 0 of 11 reveals. The log therefore checks the outcome: if it could not
+reach a quorum, and most commitments lack a reveal after the drain, the window is repeated. A threshold relative to the keys that were missing when the cut began was not built:
+just before the deadline, those are the late ones.
 
 Two pairs of histories give every server the same input, so no rule is right in both:
 
@@ -82,7 +86,8 @@ Two pairs of histories give every server the same input, so no rule is right in 
 | The log is down, and the workers are cut from storage | The log is down, and they send late | The deadline stays. Otherwise every log outage pays late reveals. |
 | Storage is cut from a running log and from all workers | It is cut from the log, and no worker sends anything | The window is repeated. Otherwise a failed switch ends a round without its reveals. |
 
-In the first pair, validators could testify that they reached no storage. That needs a new signed message and a quorum rule, and still says nothing about the workers' links.
+Of 600 simulated rounds with new seeds, only seed 5035 failed: it drew the first history, and lost its reveals.
+In that pair, validators could testify that they reached no storage. That needs a new signed message and a quorum rule, and still says nothing about the workers' links.
 
 Keeping the deadline exposed a loss that the repetition had hidden. During the cut, the writer logs every node as stopped, so the seal followed the first five
 of nine that returned, without the others' reveals. Once stops leave no quorum, the seal now ignores them.

@@ -72,6 +72,19 @@ def test_cut_between_storage_and_a_running_log_leaves_late_reveals_late(count, s
     assert count_lost_reveals(result) == 0
 
 
+def test_client_inside_a_cut_does_not_hide_it_from_most_workers():
+    class SimulationWithClient(WindowSimulation):
+        def _run_node(self, node):
+            if node.name == NAMES[0]:
+                node.planner.record_worker_contact()
+            super()._run_node(node)
+
+    span_ms = (DEADLINE_MS - 12_000, DEADLINE_MS + 10_000)
+    faults = [Fault("cut", name, *span_ms) for name in NAMES]
+    result = SimulationWithClient(PARAMETERS, 9, faults, LEADS_MS).run_until_seal()
+    assert count_lost_reveals(result) == 0
+
+
 def test_cut_from_the_workers_within_a_cut_from_the_log_loses_no_reveal():
     faults = [Fault("log_cut", name, DEADLINE_MS - 10_000, DEADLINE_MS + 15_000) for name in NAMES]
     faults += [Fault("cut", name, DEADLINE_MS - 5500, DEADLINE_MS + 2000) for name in NAMES]

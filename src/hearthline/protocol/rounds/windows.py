@@ -52,6 +52,7 @@ class Windows:
         self._phase = Phase.COMMIT  # of the first deadline that is not final; SCORE after both
         self._absent_nodes = self._get_down_nodes()  # workers do not use them
         self._unrevealed_keys: set[PublicKey] = set()
+        self._commit_count = 0
         self._pending_keys: dict[str, set[PublicKey]] = {}  # of each node that has closed
         self._commit_close_ms = 0  # the latest, once the commit deadline is final
         self._minority_ms = 0  # for which only a write quorum has been up
@@ -128,6 +129,12 @@ class Windows:
         self._count_storage_outages(now_ms)
         if (delay_ms := now_ms - self._deadline_ms) <= 0 or not self._is_deadline_closed():
             return
+        if self._phase is Phase.REVEAL and self._may_cut_hide_workers():
+            has_timed_out = self._drain_idle_ms > self._parameters.drain_timeout_ms
+            if has_timed_out or not self.list_draining_nodes():
+                outage = (self._deadline_ms, now_ms)
+                self._count_outage(ExtensionCause.NO_WRITE_QUORUM, outage, now_ms)
+            return
         if self._phase is Phase.REVEAL:
             self._phase, self._drain_idle_ms, self._is_in_outage = Phase.SCORE, 0, False
             return
@@ -175,6 +182,7 @@ class Windows:
     def expect_reveals(self, keys: Iterable[PublicKey], now_ms: int) -> None:
         """Note that the commits close, and which `keys` have committed."""
         self._unrevealed_keys, self._commit_close_ms = set(keys), now_ms
+        self._commit_count = len(self._unrevealed_keys)
 
     def list_draining_nodes(self) -> list[str]:
         """Return the nodes that may still log a timely reveal."""
@@ -247,6 +255,10 @@ class Windows:
     def _count_missing_nodes(self) -> int:
         up_count = self._storage.count_hosts(self._storage.nodes.keys() - self._get_down_nodes())
         return max(0, self._write_quorum - up_count)
+
+    def _may_cut_hide_workers(self) -> bool:
+        """After a cut, most reveals must confirm that the nodes' workers were not inside it."""
+        return not self._are_stops_credible and 2 * len(self._unrevealed_keys) > self._commit_count
 
     def _is_drained(self, name: str) -> bool:
         keys = self._pending_keys.get(name)
