@@ -15,6 +15,9 @@
 - **Second cause:** aiohttp buffered one read of every refused body before it discarded them, and an idle connection kept an unread body.
   With the first part alone, 1,000 oversized commits still added 69 MiB. Both are now discarded on arrival.
 - **Regression:** The coordinators sign the log archive's writes in another header, so they first counted as unsigned, and a flood could have held a round. Found by reading.
+- **Second regression:** The limit of pipelined bytes skipped the first queued request, even behind a running one. Sixty idle connections, each with a body
+  behind a long poll, held the whole 8 MiB, so uplink probes and item requests over 32 KiB were refused. With one replayed signed head, 500 such connections
+  held 324 MiB. A body that arrives before its client can have the previous response now counts as pipelined (`tests/service/test_http_protocol.py`).
 - **Cost:** One more signature check for an upload whose first read is large; not timed.
 - **Limit:** Anybody can sign with a new key. Such uploads count against the limits of unchecked reveals and of the admission queue instead.
 - **Test:** `tests/storage/test_unsigned_uploads.py`

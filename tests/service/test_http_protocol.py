@@ -43,7 +43,16 @@ async def server():
             await response.write(b"x" * RESPONSE_SIZE)
         return response
 
+    async def wait_after_response(request):
+        response = web.StreamResponse(headers={"Content-Length": "1"})
+        await response.prepare(request)
+        await response.write(b"1")
+        state.transports.append(request.transport)
+        await state.is_released.wait()
+        return response
+
     application = create_application("test")
+    application.router.add_get("/linger", wait_after_response)
     application.router.add_route("*", "/wait", wait_for_release)
     application.add_routes([web.get("/body", send_body), web.get("/stream", stream_body)])
     async with serve_application(application, "127.0.0.1:0") as port:
@@ -103,6 +112,24 @@ async def test_pipelined_requests_share_the_head_limit(server, suffix):
     await wait_until(lambda: server.running)
     writer.write(10 * (b"PUT /wait HTTP/1.1\r\nHost: test\r\n" + suffix))
     assert await wait_until(server.transports[0].is_closing, 30)
+
+
+@pytest.mark.parametrize("path", [b"/wait", b"/body", b"/stream"])
+async def test_body_behind_an_unfinished_response_counts_toward_the_head_limit(server, path):
+    _, writer = await server.send_request(b"GET " + path)
+    await wait_until(lambda: server.transports)
+    writer.write(b"PUT /wait HTTP/1.1\r\nHost: test\r\nContent-Length: 99999\r\n\r\n" + bytes(2**16))
+    assert await wait_until(server.transports[0].is_closing, 30)
+
+
+async def test_large_body_may_follow_a_whole_response_whose_handler_still_runs(server):
+    reader, writer = await server.send_request(b"GET /linger")
+    assert await read_raw_response(reader) == 1
+    writer.write(b"PUT /wait HTTP/1.1\r\nHost: test\r\nContent-Length: 65536\r\n\r\n" + bytes(2**16))
+    protocol = server.transports[0].get_protocol()
+    await wait_until(lambda: protocol._latest_body.total_bytes == 2**16)
+    server.is_released.set()
+    assert await read_raw_response(reader) == 2**16
 
 
 async def test_bytes_after_an_unanswered_upgrade_count_toward_the_head_limit(server):

@@ -117,7 +117,8 @@ class BoundedHttpProtocol(web.RequestHandler):
         self._latest_body = bodies[-1]
         if len(bodies) > 1:
             self._count_unsigned_body(0)
-        pipelined_size = sum(body.total_bytes for _, body in islice(self._messages, 1, None))
+        pipelined = islice(self._messages, 0 if self._is_response_unfinished() else 1, None)
+        pipelined_size = sum(body.total_bytes for _, body in pipelined)
         head_size = self._head_size
         if self._is_chunked and self._reading_paused and not self._latest_body.is_eof():
             # The parser holds back the rest of one read, which is counted once it is parsed.
@@ -186,6 +187,14 @@ class BoundedHttpProtocol(web.RequestHandler):
         response = encode_response(Refusal(ErrorCode.MALFORMED, text), status)
         response.force_close()
         return response
+
+    def _is_response_unfinished(self) -> bool:
+        """Return whether the client cannot have the whole response to the running request."""
+        request, transport = self._current_request, self.transport
+        has_no_output = request is not None and not request.writer.output_size
+        return has_no_output or bool(
+            self._request_in_progress and transport and transport.get_write_buffer_size()
+        )
 
     def _discard_answered_body(self) -> None:
         """aiohttp would buffer one read of every connection before it discards them."""
