@@ -22,7 +22,8 @@ The routing is in the transport, so validators, joins and the relay tree need no
 
 A failed TCP connection was the other candidate for the evidence. It would misjudge every client behind an HTTP proxy, and would not show which coordinator can help.
 
-Only staked keys and storage tokens may use the relay, 64 requests at a time each, and it forwards no token. Storage nodes log the peers
+Only staked keys and storage tokens may use the relay, 64 requests at a time each, and it forwards no token. A relay that its client does not read holds 1 MiB for 60 s,
+so 32 keys could hold all 2,048 and 2 GiB. Beyond 256 running relays, each client therefore gets only 4. Storage nodes log the peers
 from which they are cut off. No rule uses that; it lets the alerts name the sites instead of the validators.
 
 ## Wrong guess

@@ -1,6 +1,7 @@
 """Storage nodes and validators that reach the coordinators, but not every storage node."""
 
 import contextlib
+from collections import Counter
 
 from msgspec.structs import replace
 
@@ -8,6 +9,7 @@ from devtools.simulation import world
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import build_authorization_headers
 from hearthline.client.wire import PROTOCOL_HEADER
+from hearthline.coordinator.relay_api import has_relay_slot
 from hearthline.protocol.arithmetic.tensors import encode_sum
 from hearthline.protocol.committees.entries import SumPart
 from hearthline.protocol.crypto import compute_digest
@@ -102,3 +104,13 @@ async def test_coordinator_relays_only_for_staked_keys_and_tokens(tmp_path):
             headers |= {PROTOCOL_HEADER: str(PROTOCOL_VERSION)}
             async with cluster.session.get(url.format(name), headers=headers) as response:
                 assert response.status == status
+
+
+def test_colluders_that_never_read_leave_relays_for_the_honest_validators():
+    """Of 400 validators, 60 collude."""
+    counts = Counter()
+    for client in map(str, range(400)):
+        while has_relay_slot(counts, client):
+            counts[client] += 1
+        assert counts[client] >= 4
+        assert int(client) >= 60 or counts.total() <= 512

@@ -1,5 +1,6 @@
 """Forwards reads to a storage node, for validators and storage nodes that are cut off from it."""
 
+from collections import Counter
 from contextlib import suppress
 
 import aiohttp
@@ -20,6 +21,8 @@ ENDPOINTS = EndpointTable()
 
 MAX_RELAYS_PER_CLIENT = 64  # twice a validator's concurrent downloads
 MAX_RELAYS = 2048
+MAX_SHARED_RELAYS = 256  # beyond these, each client gets only `RESERVED_RELAYS_PER_CLIENT`
+RESERVED_RELAYS_PER_CLIENT = 4
 
 _FORWARDED_HEADERS = (hdrs.CONTENT_TYPE, hdrs.CONTENT_LENGTH, hdrs.CONTENT_RANGE)
 _TIMEOUT = aiohttp.ClientTimeout(sock_connect=RESEND_TIMEOUT_S, sock_read=ABANDON_TIMEOUT_S)
@@ -73,6 +76,13 @@ async def relay_items(
     return await _forward_request(coordinator, request, principal, parameters.name, path, body)
 
 
+def has_relay_slot(counts: Counter[str], client: str) -> bool:
+    """Return whether `client` may start a relay. One that it does not read holds up to 1 MiB."""
+    total = counts.total()
+    limit = MAX_RELAYS_PER_CLIENT if total < MAX_SHARED_RELAYS else RESERVED_RELAYS_PER_CLIENT
+    return counts[client] < limit and total < MAX_RELAYS
+
+
 async def _forward_request(
     coordinator: Coordinator,
     request: web.Request,
@@ -89,7 +99,7 @@ async def _forward_request(
     if name not in urls:
         raise RefusedError(ErrorCode.NOT_FOUND, f"the pool has no storage node {name[:100]!a}")
     counts = coordinator.relay_counts
-    if counts[client] >= MAX_RELAYS_PER_CLIENT or counts.total() >= MAX_RELAYS:
+    if not has_relay_slot(counts, client):
         raise RefusedError(ErrorCode.OVERLOADED, f"{coordinator.name} relays too many reads")
     headers = {hdrs.VIA: f"1.1 {coordinator.name}"}
     if hdrs.RANGE in request.headers:
