@@ -16,6 +16,7 @@ from tests.support.storage_cluster import read_raw_response, wait_until
 
 RESPONSE_SIZE = 2**25
 MAX_UNREAD_COUNT = 4  # of such responses in 128 MiB
+LARGE_REQUEST = b"PUT /wait HTTP/1.1\r\nHost: test\r\nContent-Length: 65536\r\n\r\n" + bytes(2**16)
 
 
 @pytest.fixture
@@ -118,14 +119,14 @@ async def test_pipelined_requests_share_the_head_limit(server, suffix):
 async def test_body_behind_an_unfinished_response_counts_toward_the_head_limit(server, path):
     _, writer = await server.send_request(b"GET " + path)
     await wait_until(lambda: server.transports)
-    writer.write(b"PUT /wait HTTP/1.1\r\nHost: test\r\nContent-Length: 99999\r\n\r\n" + bytes(2**16))
+    writer.write(LARGE_REQUEST)
     assert await wait_until(server.transports[0].is_closing, 30)
 
 
 async def test_large_body_may_follow_a_whole_response_whose_handler_still_runs(server):
     reader, writer = await server.send_request(b"GET /linger")
     assert await read_raw_response(reader) == 1
-    writer.write(b"PUT /wait HTTP/1.1\r\nHost: test\r\nContent-Length: 65536\r\n\r\n" + bytes(2**16))
+    writer.write(LARGE_REQUEST)
     protocol = server.transports[0].get_protocol()
     await wait_until(lambda: protocol._latest_body.total_bytes == 2**16)
     server.is_released.set()
