@@ -104,6 +104,13 @@ async def test_flood_of_invalid_uploads_is_refused_in_bounded_memory(tmp_path):
         assert get_peak_memory(cluster) - initial_memory < 150 * 2**20  # of 960 MiB sent
 
 
+@pytest.fixture
+def released_buffers(monkeypatch):
+    """Otherwise glibc keeps freed buffers, in an amount that depends on the timing of threads."""
+    monkeypatch.setenv("MALLOC_MMAP_THRESHOLD_", "65536")
+
+
+@pytest.mark.usefixtures("released_buffers")
 async def test_memory_of_a_whole_round_is_less_than_one_update(tmp_path):
     async with run_cluster(tmp_path, storage_count=2, value_count=20_000_000) as cluster:
         initial_memory = psutil.Process(cluster.processes.get_pid(NODE)).memory_info().rss
@@ -113,9 +120,8 @@ async def test_memory_of_a_whole_round_is_less_than_one_update(tmp_path):
         assert get_peak_memory(cluster) - initial_memory < 0.7 * len(submission.data)
 
 
-async def test_memory_of_a_whole_round_does_not_depend_on_the_update_size(tmp_path, monkeypatch):
-    # Otherwise glibc keeps freed buffers, in an amount that depends on the timing of threads.
-    monkeypatch.setenv("MALLOC_MMAP_THRESHOLD_", "65536")
+@pytest.mark.usefixtures("released_buffers")
+async def test_memory_of_a_whole_round_does_not_depend_on_the_update_size(tmp_path):
     peak_sizes = []
     for value_count in (5_000_000, 25_000_000):
         (path := tmp_path / str(value_count)).mkdir()
