@@ -6,6 +6,7 @@ import sys
 import pytest
 
 from hearthline.client import failover
+from hearthline.model import loading
 from hearthline.pool.config import find_free_ports
 from hearthline.pool.files import lock_directory
 from hearthline.pool.keys import pin_pool_id
@@ -57,3 +58,13 @@ async def test_validator_may_open_a_connection_to_each_of_thousands_of_storage_n
         assert resource.getrlimit(resource.RLIMIT_NOFILE)[0] > 1024
     finally:
         resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+
+
+async def test_validator_says_why_it_cannot_run_a_job(tmp_path, monkeypatch):
+    monkeypatch.setattr(loading, "measure_usable_memory", lambda: -1)
+    pool = create_synthetic_pool(tmp_path / "pool")
+    async with start_cluster(pool):
+        with pytest.raises(HearthlineError, match=r"cannot run job 1 \(simulated\).*of memory"):
+            await run_validator(
+                pool.config.coordinator_urls, tmp_path / "validator", cache_directory=tmp_path
+            )
