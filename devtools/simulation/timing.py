@@ -260,6 +260,8 @@ class TimedValidator:
                 self.thread.submit_job(priority, passes.pop(), is_needed, continue_task)
             elif action.is_guess or self._has_inputs(task):
                 delay_ms = (events.now_ms - start_ms) * action.delay_factor + action.delay_ms
+                if isinstance(task, tasks.AuditTask) and not action.is_guess:
+                    delay_ms = max(delay_ms, start_ms + task.min_delay_ms - events.now_ms)
                 events.schedule_call(delay_ms, functools.partial(self._send_answer, task, action))
             elif is_needed():
                 self._waiting.append(continue_task)

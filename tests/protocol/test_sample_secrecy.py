@@ -2,6 +2,7 @@
 
 import itertools
 
+import pytest
 from msgspec.structs import replace
 
 from hearthline.protocol.committees import tasks
@@ -9,6 +10,7 @@ from hearthline.protocol.committees.entries import ReportEntry
 from hearthline.protocol.committees.samples import Sample
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.records import Phase
+from hearthline.protocol.scoring.decisions import ReplayVerdict
 from tests.support.certification import WORKERS, CertifyingPool
 from tests.support.committees import (
     get_answered_task,
@@ -69,3 +71,17 @@ def test_token_counts_are_hidden_until_the_seal():
         assert set(pool.machine.get_tree_view().token_counts) == {0}
         pool.run_batch()
     assert max(pool.machine.get_tree_view().token_counts) == 10**9
+
+
+@pytest.mark.parametrize("early_close_ms", [0, 1])
+def test_sample_reports_wait_for_the_end_of_any_partial_shard(early_close_ms):
+    """The log's length is public, so early reports would show how many partial shards remain."""
+    pool = CertifyingPool(commit_window_ms=60_000, early_close_ms=early_close_ms)
+    sampled_keys, other_keys = pool.reserve_and_split()
+    pool.submit_updates(WORKERS, sequence_counts={other_keys[0]: 63})
+    samples = [t for t in pool.machine.committees.registry.open_tasks.values() if type(t) is Sample]
+    end_ms = pool.machine.time_ms + pool.machine.parameters.reveal_window_ms // 2
+    run_until(pool, lambda: any(sample.answered_ms for sample in samples))
+    assert len(samples) == len(sampled_keys) and pool.machine.time_ms >= end_ms
+    updates = pool.finish_round().body.updates
+    assert sum(item.replay is ReplayVerdict.CONFIRMED for item in updates) == len(sampled_keys)

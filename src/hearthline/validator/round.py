@@ -3,6 +3,7 @@
 import asyncio
 import functools
 import logging
+import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar, TypeVarTuple
@@ -157,11 +158,7 @@ class ValidatorRound:
             case tasks.RowTask():
                 return await asyncio.gather(*map(measurer.check_rows, task.updates))
             case tasks.AuditTask():
-                try:
-                    return [await self._auditor.replay_shard(task)]
-                except RefusedError as error:
-                    _logger.warning("cannot audit round %d: %s", task.round_number, error)
-                    return []
+                return await self._replay_shard(task)
             case tasks.EvaluationTask():
                 if (loss := self.context.model_losses.get(self.opening.model.digest)) is not None:
                     return [(loss,)]
@@ -200,6 +197,16 @@ class ValidatorRound:
         """Return the round's challenge. Any task other than an audit implies that it exists."""
         get_challenge = self.context.coordinator.get_challenge
         return await self._call_once(get_challenge, self.opening.round_number)
+
+    async def _replay_shard(self, task: tasks.AuditTask) -> list[Row]:
+        report_time_s = time.monotonic() + task.min_delay_ms / 1000
+        try:
+            row = await self._auditor.replay_shard(task)
+        except RefusedError as error:
+            _logger.warning("cannot audit round %d: %s", task.round_number, error)
+            return []
+        await asyncio.sleep(report_time_s - time.monotonic())
+        return [row]
 
     async def _run_task(self, task: tasks.Task) -> None:
         kind, task_id = f"validator's {type(task).__name__}", task.task_id

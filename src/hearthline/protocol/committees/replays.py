@@ -169,18 +169,18 @@ class RoundReplays:
             registry.parameters,
             registry.opening.procedure.shard_sequence_count,
         )
+        # The replay of a partial shard ends later, and anyone sees when reports are logged. So all
+        # reports wait for it, or else its key could withhold a false update that is sampled.
         has_partial_shards = any(shard.sequence_count < shard_size for shard in shards)
-        answer_ms = max(
-            parameters.task_timeout_ms, has_partial_shards * parameters.reveal_window_ms // 2
-        )
-        self._end_ms = max(self._end_ms, registry.clock_ms + answer_ms)
+        delay_ms = has_partial_shards * parameters.reveal_window_ms // 2
+        self._end_ms = max(self._end_ms, registry.clock_ms + delay_ms + parameters.task_timeout_ms)
         if self.are_awaited:
             self._sample_auditors = {}
             self._budget.total_count = len(shards) * len(registry.keys)  # to replace any auditor
         # In commit order, consecutive task IDs would show that no key between them is sampled.
         for key, auditors in self._sample_auditors.items():
             if key in sampled:
-                self._tasks[key] = Sample(registry, sampled[key], auditors)
+                self._tasks[key] = Sample(registry, sampled[key], auditors, delay_ms)
         for shard, standing in zip(shards, standings, strict=True):
             if (key := shard.worker) in sampled:
                 continue

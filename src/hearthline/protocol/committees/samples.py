@@ -22,9 +22,12 @@ from hearthline.protocol.shards import Shard
 class Sample(OpenTask):
     """Collects its auditors' sketches. An absent one is not replaced: a replay takes too long."""
 
-    def __init__(self, registry: TaskRegistry, shard: Shard, auditors: Sequence[int]) -> None:
+    def __init__(
+        self, registry: TaskRegistry, shard: Shard, auditors: Sequence[int], min_delay_ms: int
+    ) -> None:
         super().__init__(registry, iter(auditors))
         self.shard = shard
+        self._min_delay_ms = min_delay_ms
         self._reports: list[Signed[Report]] = []
         self._auditor_count = len(auditors)
         self._tolerance = registry.parameters.audit_tolerance
@@ -57,7 +60,8 @@ class Sample(OpenTask):
 
     def publish_assignment(self, validator: int) -> None:
         """Publish the task, which a replay of the whole shard has been announced for."""
-        task = AuditTask(self.task_id, self.registry.opening.round_number, self.shard)
+        number = self.registry.opening.round_number
+        task = AuditTask(self.task_id, number, self.shard, self._min_delay_ms)
         self.registry.publish_event((validator,), task)
 
     def is_answer_valid(self, validator: int, answer: Report | SumClaim) -> bool:

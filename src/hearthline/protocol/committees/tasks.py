@@ -140,6 +140,7 @@ class AuditTask(_Event, frozen=True):
     task_id: int
     round_number: int
     shard: Shard
+    min_delay_ms: int = 0  # from this event to the report, whose time could identify a sample
 
 
 class ReplayAnnounced(_Event, frozen=True):
