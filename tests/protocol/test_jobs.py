@@ -4,7 +4,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 
-from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy
+from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
 from devtools.simulation import world
 from hearthline.operations.record_checks import LedgerHistory, StoredRecord, find_stored_problems
 from hearthline.protocol import entries
@@ -12,7 +12,7 @@ from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.genesis import BlobRef, DataSegment, Job, TensorSpec
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.pool_state import decode_state
-from hearthline.protocol.training.procedure import ScheduleState
+from hearthline.protocol.training.procedure import ScheduleState, TrainingConfig
 from tests.support.operations import sign_record
 from tests.support.simulation import advance_time, apply_entry, create_pool, open_machine
 
@@ -208,3 +208,19 @@ def test_no_round_opens_while_the_pool_awaits_a_job(ending):
     endings = {"failure": entries.AwaitJob(False), "resume": entries.SetPaused(False)}
     apply_entry(machine, endings.get(ending) or build_entry(machine))
     assert machine.get_opening().job_number == (2 if ending == "job" else 1)
+
+
+@pytest.mark.parametrize(("new_size", "shard_share"), [(4096, 1), (1024, 0.5)])
+def test_audit_vets_a_key_by_the_shard_length_of_the_audited_round(new_size, shard_share):
+    study = PayStudy(create_pool(8, training=TrainingConfig(shard_sequence_count=2048)))
+    pool = study.pool
+    record = study.run_round(dict.fromkeys(WORKERS, Work(shard_share=shard_share)))
+    keys = set(WORKERS).difference(audit.target.shard.worker for audit in record.body.audits)
+    training = TrainingConfig(shard_sequence_count=new_size)
+    pool.propose_entry(build_entry(pool.machine, training=training))
+    study.run_remaining_audits()
+    assert keys and all(study.vested_amounts[key] for key in keys)
+    vetted_keys = pool.machine.pool.established.list_vetted_keys()
+    assert vetted_keys & keys == (keys if shard_share == 1 else set())
+    study.run_round(dict.fromkeys(WORKERS, HONEST_WORK))
+    assert list_problems(pool, study.records) == []

@@ -36,6 +36,7 @@ class EstablishedWorkers(msgspec.Struct):
 
     standings: dict[str, WorkerStanding] = {}
     named_keys: list[PublicKey] = []  # that the operator has vetted since the last final round
+    shard_sizes: list[tuple[int, int]] = []  # (first round, `shard_sequence_count`), oldest first
 
     def select_slot_holders(self, opening: RoundOpening) -> set[PublicKey]:
         """Return the keys that need no ticket in the round of `opening`."""
@@ -88,6 +89,9 @@ class EstablishedWorkers(msgspec.Struct):
 
     def add_round(self, body: RoundBody, header: RoundHeader) -> None:
         """Apply a final round."""
+        size = body.opening.procedure.shard_sequence_count
+        if not self.shard_sizes or self.shard_sizes[-1][1] != size:
+            self.shard_sizes.append((header.round_number, size))
         if body.opening.capacity and header.abandon_reason is None:
             self._renew_slots(body, count_accepted_sequences(body))
             self._record_deliveries(body)
@@ -134,12 +138,18 @@ class EstablishedWorkers(msgspec.Struct):
                     reason = update.deferral_reason
                     standing.is_flagged = reason is not None and reason.is_failed_test
 
+    def _get_shard_size(self, round_number: int) -> int:
+        """Rounds of earlier protocol versions count with the oldest known size."""
+        sizes = (size for first, size in reversed(self.shard_sizes) if first <= round_number)
+        return next(sizes, self.shard_sizes[0][1])
+
     def _apply_audits(self, body: RoundBody) -> None:
         """A passed audit gives an active key a slot, and a failed one ends the key's standing."""
-        standings, shard_size = self.standings, body.opening.procedure.shard_sequence_count
+        standings = self.standings
         active_keys = {item.commit.key for item in body.updates if item.credit}
-        for shard in (audit.target.shard for audit in body.audits if audit.is_passed):
-            is_full_shard = shard.sequence_count >= shard_size
+        for target in (audit.target for audit in body.audits if audit.is_passed):
+            shard = target.shard
+            is_full_shard = shard.sequence_count >= self._get_shard_size(target.round_number)
             if is_full_shard or shard.worker in active_keys:
                 standing = standings.setdefault(shard.worker, WorkerStanding(0))
                 standing.round_count = max(standing.round_count, int(shard.worker in active_keys))
