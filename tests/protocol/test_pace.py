@@ -135,3 +135,19 @@ def test_covered_round_is_not_extended():
     pool = create_pool(4, sequence_replay_us=10**6)
     pool.start_round(WORKERS[:3])
     assert finish_round(pool).header.extensions == ()
+
+
+@pytest.mark.parametrize("offline_count", [0, 3])
+def test_reveals_stay_open_for_auditors_that_are_slower_than_the_estimate(offline_count):
+    """A replay takes up to 9 s, four times the estimate. Silent auditors delay nothing."""
+    windows = {"commit_window_ms": 420_000, "reveal_window_ms": 120_000, "early_close_ms": 20_000}
+    pool = CertifyingPool(evaluation_time_ms=3000, sequence_replay_us=35_000, **windows)
+    pool.offline = set(pool.validator_keys[:offline_count])
+    pool._schedule_reveals = lambda reveals: [
+        pool.propose_entry(world.build_reveal_entry(item.message, 0)) for item in reveals
+    ]
+    record = pool.run_round()
+    report_count = sum(len(sample.reports) for sample in record.body.evidence.samples)
+    assert record.header.fallback_reason is None
+    assert report_count >= 0.9 * 9 * (12 - offline_count)
+    assert record.header.deadlines.reveal_deadline_ms < windows["commit_window_ms"]

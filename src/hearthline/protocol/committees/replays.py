@@ -129,6 +129,18 @@ class RoundReplays:
             return 0
         return max(0, self._end_ms - self._registry.clock_ms)
 
+    def has_busy_auditors(self) -> bool:
+        """Return whether over a third of the announced auditors still owe a report.
+
+        They may be slower than `get_remaining_ms` assumes, and no leaf waits for their answers.
+        """
+        auditors: set[int] = set()
+        for key, task in () if self.are_awaited else self._tasks.items():
+            if task.is_open:
+                announced = self._sample_auditors.get(key) or self._list_first_auditors(key)
+                auditors |= task.awaited.intersection(announced)
+        return 3 * len(auditors) > len(self._backlog_ends_ms)
+
     def announce_replays(self, standings: Mapping[PublicKey, Standing]) -> None:
         """Draw from the keys that have a slot at the cutoff, and tell the auditors."""
         if not self._is_enabled:

@@ -299,7 +299,10 @@ class Round:
             return
         expected_count = len(admission.standings if is_commit_phase else submissions.commits)
         count = len(submissions.commits if is_commit_phase else submissions.reveals)
-        if not 0 < count == expected_count or self.committees.replays.get_remaining_ms(count):
+        replays = self.committees.replays
+        if not 0 < count == expected_count or replays.get_remaining_ms(count):
+            return
+        if replays.has_busy_auditors():
             return
         if self.windows.close_window_early(self.phase, self._pool.time_ms) and is_commit_phase:
             self._close_commits()
