@@ -66,8 +66,8 @@ async def test_only_the_silent_validators_are_named_in_a_blocked_round(cluster):
 
 async def test_pending_pay_without_validators_is_reported(cluster):
     await cluster.change_parameters(scoring=ScoringConfig(gradient_batch_count=1))
-    header = await cluster.run_round(20)
-    await cluster.change_parameters(max_rounds=header.round_number, task_timeout_ms=600_000)
+    await cluster.run_round(20)
+    await cluster.change_parameters(max_rounds=1, task_timeout_ms=600_000)
     cluster.processes.restart_node("coordinator-0")  # so that no validator has polled recently
     await cluster.open_round()
     expected = "in pending pay are waiting for validators"

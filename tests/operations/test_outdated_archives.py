@@ -102,10 +102,11 @@ async def test_bucket_replaces_stopped_nodes_only_on_request(tmp_path, monkeypat
 
 async def test_outdated_bucket_reissues_no_round(tmp_path, monkeypatch):
     async with run_until_bucket_outage(tmp_path, monkeypatch) as (cluster, object_store):
+        expected = rf"had more.* of 20.* final round {cluster.round_number} and"
         for _ in range(2):
             await cluster.open_reveal_window()
         kill_nodes(cluster, "coordinator-0", "storage-0")
-        with pytest.raises(HearthlineError, match=r"had more.* of 20.* final round 1 and"):
+        with pytest.raises(HearthlineError, match=expected):
             await restore_copy(cluster, tmp_path / "new", object_store=object_store)
         assert not (tmp_path / "new").exists()
         options = {"object_store": object_store, "last_opened_round": cluster.round_number}

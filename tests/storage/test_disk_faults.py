@@ -81,6 +81,8 @@ async def test_file_that_once_had_wrong_bytes_is_kept(faulty_node):
 async def test_unreadable_file_does_not_stop_the_repair_of_others(tmp_path):
     async with run_cluster(tmp_path, start_storage=start_faulty_storage) as cluster:
         update, model = await run_round(cluster)
+        await wait_until(lambda: NAME in cluster.list_holders(update))
+        await wait_until(lambda: NAME in cluster.list_holders(model, "permanent-0"))
         inject_fault(cluster, NAME, "deny-read", f"permanent-0/{model.digest}")
         cluster.find_files(NAME, update)[0].write_bytes(bytes(update.size))
         await restart_node(cluster)

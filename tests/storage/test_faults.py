@@ -27,7 +27,8 @@ async def test_reveals_and_reads_pass_a_failed_node(cluster, fault):
 
 async def test_round_survives_the_loss_of_any_two_disks_right_after_its_receipts(tmp_path):
     async with run_cluster(tmp_path, storage_count=5) as cluster:
-        submissions = await cluster.reveal_before_seal(30)
+        # Near the deadline, a receipt waits only briefly for a copy beyond the write quorum.
+        submissions = await cluster.reveal_before_seal(30, window_ms=5000)
         assert min(len(cluster.list_holders(item.blob)) for item in submissions) >= 3
         for name in sorted(cluster.list_holders(submissions[0].blob))[:2]:
             cluster.processes.kill_node(name)
@@ -36,9 +37,14 @@ async def test_round_survives_the_loss_of_any_two_disks_right_after_its_receipts
         assert (header.accepted_count, header.extension_ms) == (30, 0)
         for submission in submissions:
             assert await cluster.client.fetch_blob(submission.blob) == submission.data
-        for blob in (header.model, header.velocity):
+
+        def count_holders(blob):
             holders = cluster.list_holders(blob, "candidate-*")
-            assert len(holders | cluster.list_holders(blob, "permanent-0")) == 3
+            return len(holders | cluster.list_holders(blob, "permanent-0"))
+
+        for blob in (header.model, header.velocity):
+            assert count_holders(blob) >= 2  # finality does not wait for a stalled third copy
+            await wait_until(lambda blob=blob: count_holders(blob) == 3)
 
 
 async def test_reveal_passes_two_unresponsive_nodes_in_a_row(tmp_path):

@@ -46,7 +46,10 @@ async def test_late_repetition_counts_with_the_stamp_of_a_slow_receiver(tmp_path
         window_ms, code = 1500, "reveal_late"
         while code == "reveal_late":  # the window is as short as the machine allows
             timely, late = await cluster.open_reveal_window(
-                2, reveal_window_ms=(window_ms := 2 * window_ms), drain_timeout_ms=600_000
+                2,
+                reveal_window_ms=(window_ms := 2 * window_ms),
+                drain_timeout_ms=600_000,
+                storage_timeout_ms=600_000,  # so no stall of the machine moves the deadline
             )
             code = await get_refusal_code(put_reveal(RECEIVER, timely))
         await cluster.wait_for_deadline(100)

@@ -404,9 +404,8 @@ class StorageCluster:
             await self.upload_sum(task, await self.compute_sum(task))
         return await self.coordinator.get_header(self.round_number, wait=True)
 
-    async def reveal_before_seal(self, update_count, **overrides):
-        """Reveal `update_count` updates in a window that is as short as the machine allows."""
-        window_ms = 1000
+    async def reveal_before_seal(self, update_count, window_ms=1000, **overrides):
+        """Reveal `update_count` updates in a window of `window_ms`, or longer if they miss that."""
         while True:
             submissions = await self.open_reveal_window(
                 update_count, reveal_window_ms=window_ms, **overrides
