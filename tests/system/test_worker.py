@@ -206,6 +206,20 @@ async def test_saved_update_is_revealed_before_the_base_model_is_loaded(live_poo
     assert caplog.text.count(f"round {number}: vested") == 1
 
 
+async def test_round_ends_as_soon_as_its_only_worker_has_delivered(live_pool):
+    windows = {"commit_window_ms": 600_000, "reveal_window_ms": 600_000, "draw_percent": 0}
+    async with (
+        change_parameters(live_pool, early_close_ms=1, **windows),
+        join_as(live_pool, "alone") as worker,
+    ):
+        opening = await live_pool.open_round()
+        training_round = await worker.wait_for_round()
+        update = await train_few_sequences(worker, training_round)
+        outcome = await worker.submit_update(training_round, *update)
+    assert outcome.measurement is not None
+    assert outcome.header.deadlines.reveal_deadline_ms < opening.deadlines.commit_deadline_ms
+
+
 @pytest.mark.parametrize("command", [("payout-address", "address"), ("leave",)])
 def test_account_commands_refuse_a_pool_to_which_the_key_is_not_bound(live_pool, command):
     pin_pool_id(directory := live_pool.create_key_directory("bound-elsewhere"), "0" * 64)
