@@ -1,5 +1,7 @@
 # Fitting shards to the validators' replays
 
+By default, [the window now grows instead](#growing-the-window-instead). The rule below still sizes the shards for a fixed `commit_window_ms`.
+
 ## The problem
 
 `init` gave a shard 30% of the commit window on its own machine, and supports validators that are three times slower. That left
@@ -37,6 +39,37 @@ So certification costs no learning [at equal shards](certification-study.md#lear
 slower per round. The goal, version 4's round-30 loss within 33 rounds, is missed with each version's own defaults. We had relied on the equal shards,
 and on an earlier finding that long shards gain little. Larger pools were not measured. Not tried: sizing for the validators' measured speed
 instead of a third of it, and a smaller sample for few validators.
+
+## Growing the window instead
+
+The work is fixed: 40 samples with honest, present auditors take 90 replays with 3 validators, 108 with 12, and 392 from 20 on. A worker's shard costs 2.1 gradients per
+sequence and a replay 1.15. So a validator of the same speed replays under two shards while a worker trains one, and long shards, short rounds and few validators exclude each other.
+
+| Option | Shard, relative to version 4 | Outcome |
+|---|---|---|
+| Size for the measured speed, not a third of it | 0.3 for 12 to 40 validators, 0.1 for 3 (calculated) | Not built: between the rows of 136 and 688 above, so about 21 of the 30 rounds. |
+| Let only covered rounds wait, with long shards | 1 | Not built: the 13th worker would make every round fall back. |
+| Fewer auditors or samples | | Not built: either raises the bound on false weight. |
+| Shrink the shard in each opening | follows the validators | Not built: the rate, the reference and "a full shard" all depend on it. |
+| Replays in parallel processes | 1, with 3 to 10 cores per validator | Not built. It is the only option that keeps both the shard and the round. |
+| **Move the deadline at the cutoff** | 1 | Chosen. The number of replays is known then, and the draws are unchanged. |
+
+The window grows only in rounds that draw a sample, and shrinks as validators join. **The price is time**: [rounds of 30 minutes](../docs/performance.md#pace) with 12 validators, and 96 with 3 validators and 100 workers.
+By the table above, 17 such rounds equal 33 with a fifth of the shard, which need 2.5 times less time. So this default restores the loss per round, and per `round_reward`, but not per hour. `init` prints the longer window.
+
+`certification_study launch --shard 16 --seed 1101 --unmerged 6` on the dictionary, with the audit budgets of default shards. Version 4's losses are [the earlier ones](certification-study.md#learning-from-the-launch).
+Both releases now choose the same shard, but one of that length was too slow to run with these numbers of workers.
+
+| Workers, validators, `replays_per_validator` | 0.4.0 in round 30 | Now, in rounds 30 and 33 | First reached in round |
+|---|---|---|---|
+| 100, 3, 11 | 1.835 | 1.840, 1.825 | 33 |
+| 500, 3, 11 | 1.829 | 1.826, not run | 30 |
+| 100, 12, 2 | 1.835 | 1.855, 1.844 | not by 33 |
+
+No round fell back. Twelve validators with two audits each vet only three keys a round; with eight they reached that loss in round 31, but long shards leave no time for eight.
+
+**The margin.** With 1.4 gradients per replayed sequence, 12 validators that were 20% slower finished no audit of an earlier round in three rounds. With 1.6 they finish two per round.
+At half the speed no round fell back, but only one audit ended in four rounds. At a third, one round of four fell back. The fixed window supported a third.
 
 ## Options and wrong guesses
 
