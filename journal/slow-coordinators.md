@@ -52,6 +52,8 @@ No follower was ever paused. After the fault, the old leader appended again with
 
 - That a request over one election timeout, sampled when the probe ends, is a sufficient symptom. At 1 Mbit/s, requests took a little less, and
   the leader left only after 7.2 s. The threshold is now half of it, and a slow request is remembered for six.
+- That the peers' states could expire like any cache. In one test run of seven, the fault came before the first useful answer, no later request passed the link,
+  and the leader stayed. A peer now counts as absent only if another has answered since. A member without a leader drops its verdict, or a healed cut would look like a slow link.
 - That the election follows the pause at once. At 100 kbit/s, heartbeats that wait in the link's queue keep arriving for seconds.
 
 ## Not solved

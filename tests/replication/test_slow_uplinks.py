@@ -4,6 +4,7 @@ import asyncio
 import os
 import ssl
 import sys
+import time
 from contextlib import contextmanager
 from types import SimpleNamespace
 
@@ -85,32 +86,40 @@ async def test_peer_that_stops_reading_adds_no_network_time(tmp_path):
             writer.transport.abort()
 
 
+HEALTHY, STOPPED = PeerState({}, stage=Stage.SERVING), PeerState({})
+
+
+def create_monitor(leader_name="a"):
+    peers = SimpleNamespace(
+        coordinators=dict.fromkeys("abc"),
+        own=SimpleNamespace(name="a"),
+        state=PeerState({}, leader_name=leader_name, has_lagging_probes=True),
+        fetch_states=asyncio.Event().wait,
+    )
+    return uplink.UplinkMonitor(peers, None, bool), peers.state
+
+
 @pytest.mark.parametrize(
-    ("peer_states", "is_slow"),
+    ("states", "is_slow"),
     [
-        ([(Stage.SERVING, False), (Stage.JOINING, False)], True),
-        ([(Stage.SERVING, False), (Stage.SERVING, True)], False),
-        ([(Stage.SERVING, False), (Stage.STOPPED, False)], False),
-        ([(Stage.SERVING, False)], False),
+        ({"b": HEALTHY, "c": replace(HEALTHY, stage=Stage.JOINING)}, True),
+        ({}, True),  # no request passes the uplink
+        ({"b": HEALTHY, "c": replace(HEALTHY, has_lagging_probes=True)}, False),
+        ({"b": HEALTHY, "c": STOPPED}, False),
+        ({"b": HEALTHY}, False),
     ],
 )
-async def test_uplink_is_slow_only_if_the_others_can_form_a_quorum(peer_states, is_slow):
-    async def fetch_states():
-        was_fetched.set()
-        return {
-            str(index): PeerState({}, stage=stage, has_lagging_probes=is_lagging)
-            for index, (stage, is_lagging) in enumerate(peer_states)
-        }
-
-    was_fetched, own_state = asyncio.Event(), PeerState({}, has_lagging_probes=True)
-    peers = SimpleNamespace(
-        coordinators="abc",
-        own=SimpleNamespace(name="a"),
-        state=own_state,
-        fetch_states=fetch_states,
-    )
-    monitor = uplink.UplinkMonitor(peers, None, bool)
-    task = asyncio.create_task(monitor._follow_states())
-    await was_fetched.wait()
+def test_uplink_is_slow_only_if_the_others_can_form_a_quorum(states, is_slow):
+    monitor, _ = create_monitor()
+    monitor.record_states({"b": STOPPED}, time.monotonic())  # as at the start
+    monitor.record_states(states, time.monotonic() + 60)
     assert monitor.is_slow == is_slow
-    task.cancel()
+
+
+async def test_member_without_a_leader_is_not_slow():
+    monitor, state = create_monitor(leader_name=None)
+    task = asyncio.create_task(monitor.monitor_uplink())
+    while state.has_lagging_probes:
+        await asyncio.wait([task], timeout=0.01)
+        assert not task.done()
+    assert not monitor.is_slow and task.cancel()

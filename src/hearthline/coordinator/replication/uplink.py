@@ -11,7 +11,7 @@ import ssl
 import struct
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Mapping
 from contextlib import suppress
 
 import aiohttp
@@ -20,7 +20,7 @@ from hearthline.client.concurrency import open_task_group
 from hearthline.client.failover import cancel_task
 from hearthline.coordinator import timing
 from hearthline.coordinator.replication.peers import UPLINK_PROBE_PATH, PeerGroup, PeerState, Stage
-from hearthline.timing import LOG_TIMEOUT_S, POLL_INTERVAL_S, REQUEST_TIMEOUT_S
+from hearthline.timing import CHECK_INTERVAL_S, LOG_TIMEOUT_S, POLL_INTERVAL_S, REQUEST_TIMEOUT_S
 
 PROBE_SIZE = 2**18  # about one batch at a deadline
 
@@ -91,45 +91,69 @@ class UplinkMonitor:
         self._context = context
         self._is_log_slow = is_log_slow
         self._least_waits_s: dict[str, float] = {}  # by peer; the cost of its distance
-        self._states: dict[str, tuple[float, PeerState]] = {}  # by peer, with the time of arrival
+        self._names = peers.coordinators.keys() - {peers.own.name}
         self._quorum_size = len(peers.coordinators) // 2 + 1
+        self._answer_times_s = dict.fromkeys(self._names, time.monotonic())  # with a running member
+        self._lagging_names: set[str] = set()  # by their latest answers
 
     @property
     def is_slow(self) -> bool:
-        """Whether this coordinator's probes lag, and those of a quorum of the others do not."""
-        start_s = time.monotonic() - REQUEST_TIMEOUT_S
-        healthy_count = sum(
-            time_s > start_s and state.stage is not Stage.STOPPED and not state.has_lagging_probes
-            for time_s, state in self._states.values()
-        )
-        return self._peers.state.has_lagging_probes and healthy_count >= self._quorum_size
+        """Whether this coordinator's probes lag, and those of a quorum of the others do not.
+
+        A peer is absent only if others have answered since: a slow uplink may pass no request.
+        """
+        start_s = max(self._answer_times_s.values()) - REQUEST_TIMEOUT_S
+        present_names = {name for name, time_s in self._answer_times_s.items() if time_s > start_s}
+        has_healthy_quorum = len(present_names - self._lagging_names) >= self._quorum_size
+        return self._peers.state.has_lagging_probes and has_healthy_quorum
 
     async def monitor_uplink(self) -> None:
-        """Run until cancelled."""
+        """Run until cancelled. A member without a leader is cut off, not slow."""
+        peers, probe_s = self._peers, -math.inf
         async with open_task_group() as tasks:
             tasks.create_task(self._follow_states())
             while True:
-                is_lagging = self._peers.state.has_lagging_probes = await self._probe_peers()
-                await asyncio.sleep(timing.UPLINK_RECHECK_S if is_lagging else LOG_TIMEOUT_S)
-                end_s = time.monotonic() + timing.UPLINK_PROBE_INTERVAL_S
-                while not (is_lagging or self._is_log_slow() or time.monotonic() > end_s):
-                    await asyncio.sleep(POLL_INTERVAL_S)
+                await asyncio.sleep(POLL_INTERVAL_S)
+                if peers.state.leader_name is None:
+                    peers.state.has_lagging_probes = False
+                elif time.monotonic() - probe_s >= self._choose_interval_s():
+                    peers.state.has_lagging_probes = (
+                        await self._probe_peers() and peers.state.leader_name is not None
+                    )
+                    probe_s = time.monotonic()
+
+    def record_states(self, states: Mapping[str, PeerState], now_s: float) -> None:
+        """Take the `states` of the peers that have just answered."""
+        for name in self._names & states.keys():
+            if states[name].stage is not Stage.STOPPED:
+                self._answer_times_s[name] = now_s
+            self._lagging_names.discard(name)
+            if states[name].has_lagging_probes:
+                self._lagging_names.add(name)
+
+    def _choose_interval_s(self) -> float:
+        is_log_slow = self._is_log_slow()  # it notices only the requests that are running
+        if self._peers.state.has_lagging_probes:
+            return timing.UPLINK_RECHECK_S
+        return LOG_TIMEOUT_S if is_log_slow else timing.UPLINK_PROBE_INTERVAL_S
 
     async def _follow_states(self) -> None:
         """The states are fetched in advance, since a slow uplink also delays those requests."""
         while True:
-            for name, state in (await self._peers.fetch_states()).items():
-                if name != self._peers.own.name:
-                    self._states[name] = (time.monotonic(), state)
-            await asyncio.sleep(timing.MAINTENANCE_INTERVAL_S)
+            states = await self._peers.fetch_states()
+            self.record_states(states, time.monotonic())
+            serving_count = sum(state.stage is Stage.SERVING for state in states.values())
+            is_settled = serving_count > len(self._names)
+            await asyncio.sleep(timing.MAINTENANCE_INTERVAL_S if is_settled else CHECK_INTERVAL_S)
 
     async def _probe_peers(self) -> bool:
         """Return whether the peers to which no probe lags are too few for a quorum."""
-        names = self._peers.coordinators.keys() - {self._peers.own.name}
         max_lag_s = timing.UPLINK_LAG_S
         if self._peers.state.has_lagging_probes:  # without clients, a slow link is less congested
             max_lag_s = timing.UPLINK_RECOVERY_LAG_S
-        lags = await asyncio.gather(*(self._is_peer_lagging(name, max_lag_s) for name in names))
+        lags = await asyncio.gather(
+            *(self._is_peer_lagging(name, max_lag_s) for name in self._names)
+        )
         return 1 + lags.count(False) < self._quorum_size
 
     async def _is_peer_lagging(self, name: str, max_lag_s: float) -> bool:
