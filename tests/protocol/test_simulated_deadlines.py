@@ -72,14 +72,26 @@ def test_cut_between_storage_and_a_running_log_leaves_late_reveals_late(count, s
     assert count_lost_reveals(result) == 0
 
 
-def test_client_inside_a_cut_does_not_hide_it_from_most_workers():
+@pytest.mark.parametrize(
+    ("lead_ms", "duration_ms"), [(17_000, 2000), (2000, 10_000), (500, 10_000), (0, 10_000)]
+)
+def test_short_or_late_cut_from_the_log_moves_no_deadline_if_most_are_late(lead_ms, duration_ms):
+    start_ms = DEADLINE_MS - lead_ms
+    faults = [Fault("log_cut", name, start_ms, start_ms + duration_ms) for name in NAMES]
+    leads_ms = [(9000, 9000), (9000, 100), *[(9000, -1000)] * 4]
+    result = WindowSimulation(PARAMETERS, 9, faults, leads_ms).run_until_seal()
+    assert (result.status.extension_ms, count_late_receipts(result)) == (0, 0)
+
+
+@pytest.mark.parametrize("lead_ms", [12_000, FAILOVER_MS + 100])
+def test_client_inside_a_cut_does_not_hide_it_from_most_workers(lead_ms):
     class SimulationWithClient(WindowSimulation):
         def _run_node(self, node):
             if node.name == NAMES[0]:
                 node.planner.record_worker_contact()
             super()._run_node(node)
 
-    span_ms = (DEADLINE_MS - 12_000, DEADLINE_MS + 10_000)
+    span_ms = (DEADLINE_MS - lead_ms, DEADLINE_MS + 10_000)
     faults = [Fault("cut", name, *span_ms) for name in NAMES]
     result = SimulationWithClient(PARAMETERS, 9, faults, LEADS_MS).run_until_seal()
     assert count_lost_reveals(result) == 0

@@ -59,6 +59,7 @@ class Windows:
         self._drain_idle_ms = 0  # since the deadline or the last logged reveal
         self._is_in_outage = False
         self._are_stops_credible = True  # not if the log itself may have been cut off
+        self._cut_ms = 0  # before the deadline, for which stops have left no quorum
         opened_ms = self.deadlines.commit_deadline_ms - self._parameters.commit_window_ms
         self._start_phase(Phase.COMMIT, opened_ms)
 
@@ -86,7 +87,11 @@ class Windows:
         reachable_names = [
             name for name, node in self._storage.nodes.items() if not node.is_stopped
         ]
-        self._are_stops_credible &= self._is_quorum(reachable_names)
+        if not self._is_quorum(reachable_names):
+            self._are_stops_credible = False
+            self._cut_ms += max(0, min(end_ms, self._deadline_ms) - start_ms)
+        elif not self._is_cut_long:
+            self._cut_ms = 0
         overtime_ms = max(0, min(uptime_ms, end_ms - self._deadline_ms))
         self._drain_idle_ms = self._drain_idle_ms + overtime_ms if has_write_quorum else 0
         # Reveals need no log, once the workers have learned that the commits are closed.
@@ -237,6 +242,11 @@ class Windows:
         return compute_retry_margin_ms(self._parameters, self._window_ms)
 
     @property
+    def _is_cut_long(self) -> bool:
+        """Whether it has lasted about `storage_timeout_ms`; its stops are logged after half."""
+        return self._cut_ms > self._parameters.storage_timeout_ms // 2
+
+    @property
     def _write_quorum(self) -> int:
         host_count = self._storage.count_hosts(self._storage.nodes)
         return compute_write_quorum(self._parameters.replica_count, host_count)
@@ -258,7 +268,7 @@ class Windows:
 
     def _may_cut_hide_workers(self) -> bool:
         """After a cut, most reveals must confirm that the nodes' workers were not inside it."""
-        return not self._are_stops_credible and 2 * len(self._unrevealed_keys) > self._commit_count
+        return self._is_cut_long and 2 * len(self._unrevealed_keys) > self._commit_count
 
     def _is_drained(self, name: str) -> bool:
         keys = self._pending_keys.get(name)
@@ -343,3 +353,4 @@ class Windows:
         self.deadlines = replace(deadlines, **changes)
         self._durations_ms[self._phase, cause] += duration_ms
         self._pending_keys, self._drain_idle_ms, self._are_stops_credible = {}, 0, True
+        self._cut_ms = 0
