@@ -35,4 +35,6 @@ the log's verdict that the node is down ends a route.
 ## Not solved
 
 - With only two sites, and a cut for a whole round, about half of the validators' downloads cross the coordinators' links.
+- A cut-off site with fewer hosts than a write quorum cannot copy its reveals, and the relay lends no stamp. With two hosts per site, four reveals that started
+  after send-by were lost, and the seal waited 20 s for them.
 - A validator that reaches no storage node cannot upload its sums. They go to other validators, as for any that is slow.

@@ -125,6 +125,14 @@ def test_outage_of_a_majority_loses_no_reveal(action, has_log):
     assert count_lost_reveals(run_round(faults)) == 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like slow workers")
+def test_slow_links_of_all_storage_nodes_lose_no_early_reveal():
+    """An upload of 1 s then needs 25 s, while heartbeats pass."""
+    options = {"upload_ms": 1000, "max_shares": dict.fromkeys(NAMES, 0.04)}
+    simulation = WindowSimulation(PARAMETERS, 9, [], [(9000, 15_000)] * 6, **options)
+    assert count_lost_reveals(simulation.run_until_seal()) == 0
+
+
 def test_outage_of_the_whole_network_loses_no_reveal():
     span_ms = (DEADLINE_MS - 1500, DEADLINE_MS + 15_000)
     faults = [Fault("drop", name, *span_ms) for name in (LOG, *NAMES)]
