@@ -102,6 +102,9 @@ class ServedPool:
     async def fetch_round_job(self, round_number):
         return self.info.first_job
 
+    async def get_job(self, job_number):
+        return self.info.first_job
+
     async def download_blob(self, blob, path):
         shutil.copyfile(self.pool.public_directory / blob.digest, path)
 

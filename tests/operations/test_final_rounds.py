@@ -114,6 +114,39 @@ def test_status_shows_the_loss_of_the_latest_model_although_no_round_follows(tra
     assert float(loss) == pytest.approx(call_pool(trained.pool, compute_loss), abs=2e-4)
 
 
+def test_watch_reports_each_model_to_tensorboard_and_a_command(trained, tmp_path):
+    from tensorboardX.proto.event_pb2 import Event
+
+    data_path, log_path = tmp_path / "test.csv", tmp_path / "command.log"
+    data_path.write_text("question,answer\nimport,os\nreturn,None\n")
+    command = f'echo "$HEARTHLINE_ROUND $HEARTHLINE_MODEL_DIGEST" >> {log_path}'
+    arguments = ("watch", trained.url, "--no-follow", f"--cache-directory={tmp_path}/cache")
+    options = (f"--evaluate={data_path}", f"--tensorboard={tmp_path}", f"--exec={command}")
+    result = invoke_command(*arguments, *options, "--first-round=0", "--samples=1", "--json")
+    reports = list(map(json.loads, result.stdout.splitlines()))
+    models = [(report["round_number"], report["model_digest"]) for report in reports]
+    headers = [record.header for record in (trained.first, trained.last)]
+    assert {(item.round_number, item.model.digest) for item in headers} < set(models)
+    assert models[0] == (0, trained.pool.genesis.initial_model.digest)
+    assert log_path.read_text().splitlines() == [f"{number} {digest}" for number, digest in models]
+    for report in reports:
+        assert (report["example_count"], report["exact_match"]) == (2, report["match_count"] / 2)
+        assert [sample["expected"] for sample in report["samples"]] == ["os"]
+
+    (event_path,) = (tmp_path / "job-1").iterdir()
+    data, values = event_path.read_bytes(), {}
+    while data:  # a TFRecord: length, its checksum, content, its checksum
+        end = 12 + int.from_bytes(data[:8], "little")
+        event, data = Event.FromString(data[12:end]), data[end + 4 :]
+        values |= {(item.tag, event.step): item.simple_value for item in event.summary.value}
+    for report in reports:
+        assert values["exact_match", report["round_number"]] == report["exact_match"]
+    loss = values["evaluation_loss", headers[1].round_number - 1]
+    assert loss == pytest.approx(headers[1].evaluation_loss / 1e9)
+    with pytest.raises(HearthlineError, match="exit code 3 for job 1, round"):
+        invoke_command(*arguments, "--exec=exit 3")
+
+
 def test_nodes_serve_every_metric_of_the_example_alerts_and_dashboard(trained):
     directory = Path(__file__).parents[2] / "examples" / "monitoring"
     dashboard = json.loads((directory / "grafana" / "dashboards" / "hearthline.json").read_text())

@@ -22,6 +22,7 @@ from hearthline.cli import (
     status,
     up,
     verify,
+    watch,
 )
 from hearthline.cli.output import ExitCode, get_exit_code
 from hearthline.protocol.errors import HearthlineError
@@ -64,6 +65,7 @@ app.command("leave")(accounts.leave_pool)
 app.command("status")(status.show_status)
 app.command("verify")(verify.verify_pool)
 app.command("export")(export.export_round)
+app.command("watch")(watch.watch_pool)
 app.command("init")(init.initialize_pool)
 app.command("up")(up.start_pool)
 app.command("coordinator")(nodes.start_coordinator)
