@@ -9,6 +9,7 @@ from types import SimpleNamespace
 import numpy as np
 import pytest
 import torch
+from huggingface_hub import ModelCard
 from msgspec.structs import replace
 from peft import AutoPeftModelForCausalLM, PeftConfig, PeftModel
 from transformers import (
@@ -24,6 +25,7 @@ from hearthline.model.network import Network
 from hearthline.model.presets import get_preset_directory
 from hearthline.operations.export import export_model
 from hearthline.operations.init import create_pool
+from hearthline.operations.model_card import ExportFormat
 from hearthline.pool.config import build_local_config
 from hearthline.pool.files import compute_blob_ref, write_to_store
 from hearthline.protocol.arithmetic.tensors import encode_model
@@ -86,7 +88,7 @@ class ServedPool:
             chat_template=chat_template,
             model_options=options,
         )
-        self.info = SimpleNamespace(first_job=self.pool.first_job)
+        self.info = SimpleNamespace(first_job=self.pool.first_job, pool_id=self.pool.pool_id)
         self.coordinator = self.storage = self
         spec, directory = self.pool.genesis.model, self.pool.public_directory
         adapter = np.random.default_rng(0).standard_normal(spec.value_count, np.float32) / 50
@@ -108,7 +110,9 @@ class ServedPool:
     async def download_blob(self, blob, path):
         shutil.copyfile(self.pool.public_directory / blob.digest, path)
 
-    async def export_round(self, directory, round_number=1, **options):
+    async def export_round(self, directory, round_number=1, is_merged=False, **options):
+        if is_merged:
+            options["export_format"] = ExportFormat.MERGED
         cache_directory = directory.with_name("cache")
         await export_model(
             self, directory, round_number=round_number, cache_directory=cache_directory, **options
@@ -172,6 +176,50 @@ async def test_adapter_export_does_not_load_without_peft(tmp_path):
     )
     result = subprocess.run([sys.executable, "-c", code, adapter], capture_output=True, text=True)
     assert result.returncode == 1 and "config.json" in result.stderr.splitlines()[-1]
+
+
+def run_model_card(directory, **variables):
+    """Return the variables that the code in the card of the export in `directory` defines."""
+    code = (directory / "README.md").read_text().split("```python")[1].split("```")[0]
+    exec(code, variables := variables | {"path": str(directory)})
+    return SimpleNamespace(**variables)
+
+
+async def test_model_card_of_each_format_loads_the_trained_model(tmp_path):
+    served = ServedPool(tmp_path, "tiny", CHAT_TEMPLATE)
+    job = served.info.first_job
+    served.info.first_job = replace(job, model=replace(job.model, name="`\n```python\n<b>"))
+    for export_format in ExportFormat:
+        export = await served.export_round(tmp_path / "export", export_format=export_format)
+        export = export.rename(tmp_path / export_format)
+        loaded = run_model_card(export, base_path=tmp_path / ExportFormat.ADAPTER / "base")
+        assert served.has_same_logits(loaded.model)
+        assert loaded.tokenizer.chat_template == CHAT_TEMPLATE
+        card = ModelCard.load(export / "README.md")
+        assert served.pool.pool_id in card.text and served.model.digest in card.text
+        assert "<b>" not in card.text and str(tmp_path) not in card.content
+        assert card.data.base_model is None
+
+
+async def test_adapter_without_its_base_loads_only_with_the_pinned_revision(tmp_path, monkeypatch):
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", True)
+    monkeypatch.setattr("huggingface_hub.constants.HF_HUB_CACHE", str(tmp_path / "hub"))
+    repository, pinned, latest = tmp_path / "hub" / "models--a--b", "0" * 40, "1" * 40
+    settings = {"generation_config": {"eos_token_id": 7}}
+    served = ServedPool(tmp_path, copy_tiny_model(repository / "snapshots" / pinned, **settings))
+    copy_tiny_model(repository / "snapshots" / latest, config={"rms_norm_eps": 0.1})
+    (repository / "refs").mkdir()
+    (repository / "refs" / "main").write_text(latest)
+    job = served.info.first_job
+    served.info.first_job = replace(job, model=replace(job.model, name=f"a/b@{pinned}"))
+    export = await served.export_round(tmp_path / "export", export_format=ExportFormat.ADAPTER_ONLY)
+    assert [path.name for path in export.rglob("*.safetensors")] == ["adapter_model.safetensors"]
+    assert ModelCard.load(export / "README.md").data.base_model == "a/b"
+    model = run_model_card(export).model
+    assert served.has_same_logits(model) and model.generation_config.eos_token_id == [7, 255]
+    for model_class in (AutoModelForCausalLM, AutoPeftModelForCausalLM):
+        with pytest.raises((OSError, ValueError), match=r"see-README\.md"):
+            load_model(model_class, export)
 
 
 async def test_failed_export_leaves_no_file(tmp_path):

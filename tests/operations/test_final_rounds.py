@@ -28,6 +28,7 @@ from hearthline.protocol.ledger.settlements import Settlement, is_payment_valid
 from tests.protocol.test_evidence import change_value
 from tests.support.fixtures import extract_fixture
 from tests.support.liveness import wait_until
+from tests.support.mock_hub import serve_hub
 from tests.support.operations import (
     call_pool,
     invoke_command,
@@ -145,6 +146,36 @@ def test_watch_reports_each_model_to_tensorboard_and_a_command(trained, tmp_path
     assert loss == pytest.approx(headers[1].evaluation_loss / 1e9)
     with pytest.raises(HearthlineError, match="exit code 3 for job 1, round"):
         invoke_command(*arguments, "--exec=exit 3")
+
+
+def test_push_replaces_the_export_before_in_one_commit(trained, tmp_path, monkeypatch):
+    def push_export(name, *options):
+        arguments = (trained.url, tmp_path / name, f"--cache-directory={tmp_path}/cache")
+        result = invoke_json("export", *arguments, "--push=owner/model", *options)
+        assert result["commit_url"].startswith(hub.url)
+        return {path.name: path.read_bytes() for path in (tmp_path / name).iterdir()}
+
+    with serve_hub(monkeypatch) as hub:
+        hub.files = {"model.safetensors": b"another model"}
+        with pytest.raises(HearthlineError, match="has files that no export wrote"):
+            push_export("refused", "--merged")
+        assert not (tmp_path / "refused").exists() and not hub.commit_count
+        result = invoke_command("export", trained.url, tmp_path / "refused", "--push=owner/model")
+        assert result.exit_code == ExitCode.USAGE
+
+        hub.files = {}
+        assert push_export("adapter", "--adapter-only").items() < hub.files.items()
+        assert hub.is_private and "adapter_config.json" in hub.files
+        assert not any(bytes(tmp_path) in content for content in hub.files.values())
+        hub.files["LICENSE"] = b"added by the owner"
+        files = push_export("merged", "--merged")
+        assert files.items() < hub.files.items() and hub.commit_count == 2
+        assert hub.files.keys() - files.keys() == {".hearthline", "LICENSE"}
+
+        hub.is_writable = False
+        with pytest.raises(HearthlineError, match="is complete, but pushing it failed"):
+            push_export("kept", "--adapter-only")
+        assert (tmp_path / "kept" / "adapter_config.json").exists()
 
 
 def test_nodes_serve_every_metric_of_the_example_alerts_and_dashboard(trained):

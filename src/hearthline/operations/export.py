@@ -1,7 +1,7 @@
 """Writes a round's model as a PEFT adapter directory or as a merged transformers model."""
 
-import re
 import shutil
+from functools import partial
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
@@ -10,14 +10,13 @@ from blake3 import blake3
 
 from hearthline.client.assets import AssetCache
 from hearthline.operations.connection import PoolClients
+from hearthline.operations.model_card import HUB_NAME_PATTERN, ExportFormat, build_model_card
 from hearthline.pool.files import fill_empty_directory
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, Job, ModelSpec
 
 BASE_SUBDIRECTORY = "base"
-
-_HUB_NAME_PATTERN = re.compile(r".+@[0-9a-f]{40}")
 
 
 class ExportResult(msgspec.Struct, frozen=True):
@@ -28,6 +27,7 @@ class ExportResult(msgspec.Struct, frozen=True):
     output_directory: str
     base_model: str | None  # the hub name or directory that an adapter applies to
     job_number: int = 1
+    commit_url: str | None = None  # of a push to the hub
 
 
 async def export_model(
@@ -36,13 +36,13 @@ async def export_model(
     *,
     round_number: int | None = None,
     job_number: int | None = None,
-    is_merged: bool = False,
+    export_format: ExportFormat = ExportFormat.ADAPTER,
     cache_directory: Path | None = None,
 ) -> ExportResult:
     """Write the model of `round_number` (default: the latest) to the new `output_directory`.
 
-    With `job_number`, the round is one of that job. Both forms include the tokenizer. An adapter
-    gets a copy of its base model in `base/`.
+    With `job_number`, the round is one of that job. Every format includes the tokenizer and a
+    model card. `ExportFormat.ADAPTER` has a copy of the base model in `base/`.
     """
     from hearthline.model.export_settings import complete_settings  # imports torch
 
@@ -52,32 +52,41 @@ async def export_model(
         model = (await connection.coordinator.get_header(round_number)).model
     assets = AssetCache(connection.storage, job, cache_directory)
     spec, base_model = job.model, None
+    card = build_model_card(connection.info.pool_id, job, round_number, model.digest, export_format)
     with fill_empty_directory(output_directory):
         cached_directory = await assets.fetch_base_directory()
         base_directory = output_directory.absolute() / BASE_SUBDIRECTORY
         base_directory.mkdir()
         for name in spec.base_files:
-            if not (is_merged and _is_weight_file(name)):
+            if export_format is ExportFormat.ADAPTER or not _is_weight_file(name):
                 shutil.copyfile(cached_directory / name, base_directory / name)
         complete_settings(base_directory)
         # The file that makes an export loadable comes last, so a killed export does not load.
         for path in base_directory.iterdir():
             if not _is_model_file(path.name):
                 shutil.copyfile(path, output_directory / path.name)
-        if is_merged:
+        (output_directory / "README.md").write_text(card, encoding="utf-8")
+        write_adapter = partial(_write_adapter, connection, spec, model, cached_directory)
+        if export_format is ExportFormat.MERGED:
             with TemporaryDirectory(dir=output_directory) as name:
-                await _write_adapter(connection, spec, model, Path(name), cached_directory)
+                await write_adapter(Path(name), str(cached_directory))
                 _write_merged_model(cached_directory, Path(name), base_directory, output_directory)
             shutil.rmtree(base_directory)
+        elif export_format is ExportFormat.ADAPTER_ONLY:
+            name = "generation_config.json"  # which has the pool's stop tokens
+            (base_directory / name).rename(output_directory / name)
+            shutil.rmtree(base_directory)
+            base_model = spec.name
+            # A loader would follow a hub name without its revision, and no valid one has an "@".
+            await write_adapter(output_directory, f"see-README.md@{_hash_base_files(spec)}")
         else:
-            base_model = spec.name if _HUB_NAME_PATTERN.fullmatch(spec.name) else base_directory
-            pinned_directory = _pin_base_directory(base_directory, spec)
-            await _write_adapter(connection, spec, model, output_directory, pinned_directory)
+            base_model = spec.name if HUB_NAME_PATTERN.fullmatch(spec.name) else str(base_directory)
+            await write_adapter(output_directory, str(_pin_base_directory(base_directory, spec)))
     return ExportResult(
         round_number,
         model.digest,
         str(output_directory),
-        str(base_model) if base_model else None,
+        base_model,
         job.number,
     )
 
@@ -116,14 +125,17 @@ def _is_model_file(name: str) -> bool:
     return _is_weight_file(name) or name in ("config.json", "generation_config.json")
 
 
+def _hash_base_files(spec: ModelSpec) -> str:
+    return blake3(msgspec.json.encode(spec.base_files, order="sorted")).hexdigest(8)
+
+
 def _pin_base_directory(base_directory: Path, spec: ModelSpec) -> Path:
     """Return a path to `base_directory` that an export of another base model cannot reuse.
 
     An adapter names its base by an absolute path, which outlives a move. A hub name is no
     substitute: transformers ignores its revision, and the hub lacks the pool's stop tokens.
     """
-    digest = blake3(msgspec.json.encode(spec.base_files, order="sorted")).hexdigest(8)
-    path = base_directory.with_name(f"{BASE_SUBDIRECTORY}-{digest}")
+    path = base_directory.with_name(f"{BASE_SUBDIRECTORY}-{_hash_base_files(spec)}")
     try:
         path.symlink_to(BASE_SUBDIRECTORY, target_is_directory=True)
     except OSError:  # the file system has no symbolic links
@@ -132,7 +144,12 @@ def _pin_base_directory(base_directory: Path, spec: ModelSpec) -> Path:
 
 
 async def _write_adapter(
-    connection: PoolClients, spec: ModelSpec, model: BlobRef, directory: Path, base_directory: Path
+    connection: PoolClients,
+    spec: ModelSpec,
+    model: BlobRef,
+    base_directory: Path,
+    directory: Path,
+    base_name: str,
 ) -> None:
     from hearthline.model.multimodal import add_checkpoint_names
 
@@ -142,7 +159,7 @@ async def _write_adapter(
     config = {
         "peft_type": "LORA",
         "task_type": "CAUSAL_LM",
-        "base_model_name_or_path": str(base_directory),
+        "base_model_name_or_path": base_name,
         "r": spec.rank,
         "lora_alpha": spec.alpha,
         "target_modules": add_checkpoint_names(base_directory, path) or spec.target_modules,
