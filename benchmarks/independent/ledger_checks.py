@@ -140,6 +140,30 @@ def check_claims(history):
             check("vesting", not updates, "every honest claim is released", key, list(updates))
 
 
+def check_refunds(history):
+    """Bound each refund by the key's shortfall from the full rate, and `claim_amount` by those."""
+    check, shortfalls, has_lost_update = history.check_promise, Counter(), False
+    for number, record in history.records.items():
+        body, opening = record["body"], record["body"]["opening"]
+        reward = opening["parameters"]["round_reward"]
+        reward -= reward * opening["parameters"]["validator_percent"] // 100
+        for update in body["updates"]:
+            count = update["commit"]["body"]["sequence_count"]
+            credit = update["credit"] * max(1, opening["procedure"]["shard_sequence_count"] / count)
+            amount = reward * credit / max(1, body["challenge"]["rules"]["full_reward_credit"])
+            amount -= update["reward"] + update["deferred_reward"]
+            shortfalls[update["commit"]["key"]] += amount
+        for transfer in (item for item in body["transfers"] if item["refunded"]):
+            shortfalls[transfer["key"]] -= transfer["refunded"]
+            is_bounded = shortfalls[transfer["key"]] > -1
+            check("vesting", is_bounded, "refunds end at the full rate", number, transfer)
+        inputs = body["refund_inputs"]
+        has_lost_update |= bool(record["header"]["failed_audit_count"] or inputs["expired_keys"])
+        max_amount = record["header"]["refunded_amount"] if has_lost_update else 0
+        is_refunded = inputs["claim_amount"] <= max_amount
+        check("vesting", is_refunded, "claim_amount is refunded, and follows a loss", number)
+
+
 def release_claims(history, updates, transfer):
     """Remove from `updates`, a key's deferred ones by round, those that `transfer` releases.
 
@@ -226,4 +250,4 @@ def check_settlements(history, totals):
     return paid_amounts
 
 
-CHECKS = (check_ledger, check_claims)
+CHECKS = (check_ledger, check_claims, check_refunds)

@@ -8,6 +8,7 @@ import pytest
 from benchmarks.independent import certification_checks, ledger_checks, pay_checks
 from benchmarks.independent.history import History
 from devtools.simulation import world
+from tests.protocol.test_claim_refunds import DIVERGED_COPY, run_mixed_round
 from tests.support.certification import WORKERS, CertifyingPool
 
 NEWCOMERS = world.build_keys("newcomer", 5)
@@ -113,3 +114,24 @@ def test_larger_release_is_reported(simulated_history):
     transfers = history.records[2]["body"]["transfers"]
     next(item for item in transfers if item["released"])["released"] += 1
     assert "a release is a sum of claims" in list_violations(history)
+
+
+@pytest.mark.parametrize(
+    ("field", "increase"), [(None, 0), ("refunded", 10**6), ("claim_amount", 1)]
+)
+def test_excessive_refund_of_claims_is_reported(tmp_path, field, increase):
+    study = run_mixed_round(DIVERGED_COPY)
+    study.run_remaining_audits()
+    pool = study.pool
+    info = {"pool_id": pool.machine.pool_id, "genesis_json": pool.genesis_json.decode()}
+    events = [build_request("/v1/pool?", info)]
+    events += [build_request("/v1/rounds/0/record", record) for record in study.records]
+    (tmp_path / "history.jsonl").write_bytes(b"\n".join(map(msgspec.json.encode, events)))
+    history = History(tmp_path, [])
+    bodies = (record["body"] for record in history.records.values())
+    body = next(item for item in bodies if item["refund_inputs"]["claim_amount"])
+    for item in (body["refund_inputs"], body["transfers"][-1]):
+        if field in item:
+            item[field] += increase
+    ledger_checks.check_refunds(history)
+    assert bool(history.violations) == bool(increase)
