@@ -53,5 +53,35 @@ certification, pay and validators reported seven standings, which were the check
   That is the known price of one vetted key per 20 rounds, without even a risk to pending pay.
 - **Disputes without exclusion.** An ally can offset its update by 0.9 of the tolerance, and a colluder report 0.3 on the other side. The sample is disputed, but the accusation
   is too close to be false. With 30% of the keys, that would take about 14 settlement audits per round from 400 validators. It delays vesting, and costs the ally its weight.
-- **Lazy auditors.** A record shows both sketches of each sample, so a later audit of that update can be answered without training.
-- **`/metrics`** may still [hint at sampled partial shards](bugs/sample-leaks-before-reveal.md).
+
+## A third check: refunds, early closing, shorter grace periods and jobs
+
+| Find | How | State |
+|---|---|---|
+| [Colluders locked a false leaf behind a backlog](bugs/short-grace-locks-false-leaf.md) | Simulated | Fixed |
+| [The times of reports showed whether a partial shard was sampled](bugs/sample-leaks-before-reveal.md) | On a running pool | Fixed, unless a replay outlasts half of the reveal window |
+| [An early close cut off the sample of slow validators](bugs/early-close-cuts-sample.md) | Simulated | Fixed |
+| [Vetting ignored the shard length of the audited job](bugs/vetting-ignores-audited-shard-size.md) | Random histories | Fixed |
+| The black-box check accepted any `claim_amount` | Read | It now bounds each refund by the full rate, but does not recompute it |
+
+The first and third find have one cause: a rule that saves time trusted an estimate of speed, which an attacker or another machine can falsify.
+My first guess for the leak, the request counters, was wrong: staked validators use streams, whose calls are not counted by route. With the fix, the first 0.1 s had 5 or 6 entries, whether or not the key was sampled.
+
+### What held
+
+- **Money.** 220 random histories (6,200 rounds) had 338 job changes, also in mid-round and between the training modes, 66 abandoned rounds, 140 rounds with refunds of claims,
+  and 260 extended commit windows. Up to half of all updates failed a test, 60% of the pools had a `total_budget`, and some reused held-out batches. In 23, rounds were lost with `SkipRounds`; no real restore ran.
+  After every round, spending equalled pending plus vested pay, and was within `total_budget`. `verify` accepted every record. No key vested more than its full rate, none that always cheated vested anything,
+  no honest key failed an audit, and no honest validator was penalized. In two histories, an honest claim was released short: [the known issue](bugs/claims-lose-room.md) of a spent budget.
+- **Running pools.** Two runs of `bench` had 30 and 40 workers, of which a quarter and 30% attacked, and 8 and 9 validators with one and two colluders. Both had five rounds, a sample, early closing and a
+  `total_budget`. The second had a paused validator. Neither had a violation.
+- **The extension for replays.** Keys that reserved 1 ms before each deadline moved it once, from 10 s to 60 s, and then no further. By the code, its length depends on the auditors' queues and not on the sampled keys.
+- **Early closing and slots** (read). It needs a message from every slot, and a worker reserves before it downloads the round's model.
+- **Failing a test on purpose** (read, and in the histories) never raises a rate.
+
+### What remains
+
+- **Slow validators.** Four of 40 that just met `evaluation_time_ms`, 13 times slower than the others, earned 21% of the others' pay, against 56% without the shorter grace period. None was penalized.
+- **Lazy auditors.** For 30 of 80 later audits (150 workers, 12 validators), a record already showed both sketches. A copy earns the audit's pay without work. It repeats a sample's answers, so it misleads only about a disputed one.
+- **Open training** (read). Crafted updates make honest scorers lose their right to a vote, which [restores the plain median](open-screening.md) for that round.
+- **Not tried:** colluders that accuse only in the last wave, beyond the existing strategies; training on reused held-out batches.
