@@ -11,7 +11,10 @@ from tests.coordinator.test_settlements import set_addresses
 from tests.support.operations import invoke_command
 
 
-async def test_exported_round_is_in_no_other_export_and_no_settlement(cluster, tmp_path):
+async def test_exported_round_is_in_no_other_export_and_no_settlement(
+    cluster, tmp_path, monkeypatch
+):
+    monkeypatch.setenv("XDG_DATA_HOME", str(tmp_path / "data"))  # other tests have this pool ID
     await set_addresses(cluster, cluster.validator_keys)
     for _ in range(4):
         await cluster.run_round(2)
