@@ -47,3 +47,13 @@ Largest logit error against a validator's network, with a random adapter, in tra
 Phi-3 with LongRoPE, saved by version 5, is refused by 4.57. Both OLMo 3 models differ by 4, but the two versions also
 disagree on that untouched base model. For the default configurations of 201 architectures, the added keys change no
 setting in version 5, and the tokenizer is the same without `config.json`.
+
+## Without the base, and on the hub
+
+`--adapter-only` could name its hub model, as most adapters do. For the reasons in the first table, that can load another revision without the pool's stop tokens.
+It names an invalid repository instead, and its card has the explicit calls, which a test executes.
+
+A push that only adds files leaves a former adapter beside merged weights, where transformers would apply it again. So one commit adds the new files and deletes
+the former model files. `upload_folder` was not used, since it can split an upload into several commits. The mock takes all files inline, so LFS and Xet uploads are untested.
+
+`watch --evaluate` loads an export, and cuts each prompt from the tokens that training would use. It batches only prompts of one length, so no result depends on padding.

@@ -29,3 +29,18 @@ every round takes 10,000 lookups for a rare key. Each entry names the key's prev
 
 `benchmarks/ledger_reads.py`, one run with 20,000 keys and 10,000 rounds in the page cache: an account
 takes 2 ms, 1,000 old entries 24 ms, 1,000 participants 6 ms, a settlement 0.7 s, and storing a round 1.0 s.
+
+## The payment command
+
+No program can tell whether an interrupted command has moved money, so `settle --exec` runs it at most once per answer of the operator.
+
+| Question | Rejected | Chosen |
+|---|---|---|
+| Who may start it? | Whoever finds no local record of an attempt. A second directory, or a restored one, has none. | Only the process whose log entry created the settlement. A crash just before the command also needs an answer. |
+| How is a retry confirmed? | A flag. In a script or the shell's history, it would pay again after the next failure. | The attempt's name, which changes before the command starts. |
+| Where is the transfer ID? | In the ledger, which needs a new entry and restore rules, and would not close the gap between the payment and its record. | In a file beside the settlement. |
+
+`--transfer-id` and `--retry` never record a settlement. Otherwise, repeating one would mark the next settlement as paid.
+
+A pool of genesis format 5 has only offered ranges as reports, so its first `settle` assumes that none was paid. After a restore that may have lost
+history, it still asks.

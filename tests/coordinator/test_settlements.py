@@ -4,6 +4,7 @@ import shutil
 from collections import Counter
 
 import pytest
+from msgspec.structs import replace
 
 from hearthline.client.accounts import change_payout_address, fetch_statement
 from hearthline.coordinator.database import DATABASE_FILE_NAME
@@ -79,13 +80,15 @@ async def test_settlement_is_repeated_until_a_command_has_reported_it(cluster):
     assert (await settle_rewards(cluster)).settlement is None
 
 
-async def test_each_vested_amount_is_paid_once_and_waits_for_its_address(cluster):
+async def test_each_vested_amount_is_paid_once_and_waits_for_its_address(cluster, monkeypatch):
     keys = cluster.validator_keys
     await cluster.run_round()
     await set_addresses(cluster, keys[:2])
-    with pytest.raises(HearthlineError, match="--paid-through-round"):
-        await settle_rewards(cluster)
-    first = (await settle_rewards(cluster, paid_through_round=0)).settlement
+    with monkeypatch.context() as patch:  # as if an earlier release had created the pool
+        patch.setattr(cluster.pool, "genesis", replace(cluster.pool.genesis, format_version=4))
+        with pytest.raises(HearthlineError, match="--paid-through-round"):
+            await settle_rewards(cluster)
+    first = (await settle_rewards(cluster)).settlement
     assert get_amounts(first) == await get_vested_amounts(cluster, keys[:2])
     assert all(is_payment_valid(first, payment) for payment in first.payments)
     assert first.carried_amount > 0
@@ -171,6 +174,8 @@ async def test_range_that_was_paid_before_a_restore_is_not_paid_again(cluster, t
 
     request = cluster.client.get_settlement(header.round_number, header.round_number)
     assert await get_refusal_code(request) == "wrong_round"
+    with pytest.raises(HearthlineError, match="--paid-through-round"):
+        await settle_rewards(cluster, last_settlement=0)
     result = await settle_rewards(
         cluster, paid_through_round=lost_header.round_number, last_settlement=0
     )

@@ -1,6 +1,5 @@
 """Commands for paying out: balances, settle and settlement."""
 
-from functools import partial
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
@@ -55,7 +54,7 @@ def settle_rewards(
     pool_path: PoolArgument,
     paid_through_round: Annotated[
         int | None,
-        typer.Option(min=0, help="The first time: the last round that you have paid, or 0."),
+        typer.Option(min=0, help="If settle asks: the last round that you have paid, or 0."),
     ] = None,
     last_settlement: Annotated[
         int | None,
@@ -65,16 +64,44 @@ def settle_rewards(
         bool,
         typer.Option("--allow-overlap", help="Include rounds that you exported but did not pay."),
     ] = False,
+    command: Annotated[
+        str | None,
+        typer.Option(
+            "--exec",
+            metavar="COMMAND",
+            help="A shell command that pays HEARTHLINE_CSV_FILE, and prints the transfer ID last.",
+        ),
+    ] = None,
+    retried_attempt: Annotated[
+        str | None,
+        typer.Option("--retry", metavar="ATTEMPT", help="Confirm that this attempt paid nothing."),
+    ] = None,
+    transfer_id: Annotated[
+        str | None, typer.Option(help="Record the transfer of an interrupted or failed payment.")
+    ] = None,
     as_json: JsonOption = False,
 ) -> None:
     """Record and export what has vested since the last settlement.
 
     No reward is in two settlements. That of a key without a valid address is carried forward.
     """
+    from hearthline.operations.payment import PaymentRequest, pay_settlement
     from hearthline.operations.range_exports import check_paid_through_round
     from hearthline.operations.settlement import settle_vested_rewards
 
+    if command is not None and not command.strip():
+        raise typer.BadParameter("the command is empty", param_hint="--exec")
+    if retried_attempt is not None and (command is None or transfer_id is not None):
+        raise typer.BadParameter("--retry needs --exec, and excludes --transfer-id")
+    request = PaymentRequest(command, retried_attempt, transfer_id)
+
     async def settle_pool(connection: "PoolClients", pool: "PoolDirectory") -> "SettleResult":
+        def report_result(result: "SettleResult") -> None:
+            recorded_id = None
+            if result.settlement:
+                recorded_id = pay_settlement(pool, result.settlement, result.is_new, request)
+            _print_settle_result(as_json, result, recorded_id)
+
         is_checked = paid_through_round is not None and not allow_overlap
         if is_checked and not (await connection.coordinator.get_settlement_history()).settlements:
             directory = get_default_directory(_EXPORTS_DIRECTORY) / pool.pool_id
@@ -84,13 +111,14 @@ def settle_rewards(
             pool,
             paid_through_round,
             last_settlement,
-            partial(_print_settle_result, as_json),
+            report_result,
+            may_record=not request.is_resolution,
         )
 
     run_as_operator(pool_path, settle_pool)
 
 
-def _print_settle_result(as_json: bool, result: "SettleResult") -> None:
+def _print_settle_result(as_json: bool, result: "SettleResult", transfer_id: str | None) -> None:
     settlement, path, is_new, history, unaddressed_amount = result
     if unaddressed_amount:
         typer.echo(
@@ -102,14 +130,15 @@ def _print_settle_result(as_json: bool, result: "SettleResult") -> None:
     if as_json:
         summary = settlement and settlement.summary
         fields = {"settlement": summary, "path": path and str(path), "is_new": is_new}
-        print_json(fields | {"refused_amount": history.refused_amount})
+        print_json(fields | {"refused_amount": history.refused_amount, "transfer_id": transfer_id})
         return
     if settlement is None:
         typer.echo("Nothing to pay: no key with a valid payout address has unpaid vested rewards.")
     else:
         typer.echo(f"Settlement {settlement.number}: {_describe_payments(settlement)}")
         earlier = "An earlier command recorded it. Unless you have paid it, pay"
-        typer.echo(f"{'Pay' if is_new else earlier} {path}")
+        instruction = f"{'Pay' if is_new else earlier} {path}"
+        typer.echo(f"Paid by the transfer {transfer_id}" if transfer_id else instruction)
     _print_unpaid_amounts(history)
 
 

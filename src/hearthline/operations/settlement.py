@@ -27,6 +27,7 @@ from hearthline.protocol.ledger.settlements import (
     is_settlement_authentic,
 )
 
+_REPORT_ONLY_VERSION = 5  # a pool of this genesis format has never offered a range for payment
 _SHARED_COLUMNS = ("first_round", "last_round", "pool_id", "payment_count", "root")
 _DATE_WORDS = (
     "jan(uary)?|feb(ruary)?|mar(ch)?|apr(il)?|may|june?|july?|aug(ust)?|sep(t|tember)?|oct(ober)?|"
@@ -54,17 +55,21 @@ async def settle_vested_rewards(
     paid_through_round: int | None = None,
     last_settlement: int | None = None,
     report_result: Callable[[SettleResult], None] = lambda result: None,
+    may_record: bool = True,
 ) -> SettleResult:
     """Record a settlement of everything that has vested and is unpaid, and write its files.
 
-    The ledger cannot know what was paid before its first settlement (`paid_through_round`), or
-    whether a restore lost any (`last_settlement`), so the operator must state those once.
+    The ledger cannot know what was paid from ranges (`paid_through_round`), or whether a restore
+    lost a settlement (`last_settlement`), so the operator must state those once if they can apply.
     Until `report_result` has returned for a settlement, each call yields that settlement again.
+    Without `may_record`, there must be such a settlement.
     """
     coordinator = connection.coordinator
     async with lock_file(pool.path / "settlements.lock"):
         history = await coordinator.get_settlement_history()
         _check_history(pool, history, paid_through_round, last_settlement)
+        if not (may_record or _has_unreported_settlement(pool, history)):
+            raise HearthlineError("no settlement awaits a payment; omit --retry and --transfer-id")
         if not history.settlements and paid_through_round:
             await connection.append_entry(RecordSettlement(1, paid_through_round, is_paid=True))
             history = await coordinator.get_settlement_history()
@@ -73,7 +78,7 @@ async def settle_vested_rewards(
         if number and history.settlements[-1].is_paid:
             exported, _ = await _write_settlement(connection, pool, number)
             unaddressed_amount = sum(item.amount for item in exported.payments if not item.address)
-        if not number or history.settlements[-1].is_paid or _is_reported(pool, number):
+        if not _has_unreported_settlement(pool, history):
             if not history.payable_amount:
                 result = SettleResult(None, None, is_new, history, unaddressed_amount)
                 report_result(result)
@@ -95,9 +100,11 @@ def _get_unreported_path(pool: PoolDirectory, number: int) -> Path:
     return get_settlement_path(pool, number).with_suffix(UNREPORTED_SUFFIX)
 
 
-def _is_reported(pool: PoolDirectory, number: int) -> bool:
+def _has_unreported_settlement(pool: PoolDirectory, history: SettlementHistory) -> bool:
+    if not (number := len(history.settlements)) or history.settlements[-1].is_paid:
+        return False
     has_file = get_settlement_path(pool, number).exists()
-    return has_file and not _get_unreported_path(pool, number).exists()
+    return not has_file or _get_unreported_path(pool, number).exists()
 
 
 def _check_history(
@@ -118,7 +125,12 @@ def _check_history(
             f"the pool was restored, and its ledger has {count} settlements; if you have paid no "
             f"later one, confirm that with --last-settlement {count}"
         )
-    if not count and paid_through_round is None:
+    may_have_paid_ranges = pool.genesis.format_version < _REPORT_ONLY_VERSION
+    if (
+        not count
+        and paid_through_round is None
+        and (may_have_paid_ranges or not history.is_complete)
+    ):
         raise HearthlineError(
             "this is the pool's first recorded settlement: pass --paid-through-round with the last "
             "round that you have paid from an export of a range, even if a restore lost it, or 0 "
