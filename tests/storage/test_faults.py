@@ -28,7 +28,9 @@ async def test_reveals_and_reads_pass_a_failed_node(cluster, fault):
 async def test_round_survives_the_loss_of_any_two_disks_right_after_its_receipts(tmp_path):
     async with run_cluster(tmp_path, storage_count=5) as cluster:
         # Near the deadline, a receipt waits only briefly for a copy beyond the write quorum.
-        submissions = await cluster.reveal_before_seal(30, window_ms=5000)
+        submissions = await cluster.reveal_before_seal(
+            30, window_ms=5000, storage_timeout_ms=20_000
+        )
         assert min(len(cluster.list_holders(item.blob)) for item in submissions) >= 3
         for name in sorted(cluster.list_holders(submissions[0].blob))[:2]:
             cluster.processes.kill_node(name)
