@@ -113,13 +113,17 @@ async def test_dashboard_follows_a_round_and_an_outage(cluster, page):
 
 
 async def test_lookup_shows_results_and_keeps_an_address_as_text(cluster, page):
-    record = await cluster.client.get_record((await cluster.run_round(20)).round_number)
+    unpaid = None
+    while unpaid is None:  # gains depend on the round's number, which a slow machine raises
+        record = await cluster.client.get_record((await cluster.run_round(20)).round_number)
+        assert record.header.round_number < 30
+        updates = record.body.updates
+        unpaid = next((item for item in updates if item.deferral_reason == "no_gain"), None)
     account, markup = page.locator("#detail"), "<img src=x onerror=alert(1)>"
     await cluster.change_parameters(payout_address_pattern=".*")
     address = sign_message(derive_key("worker"), cluster.pool.pool_id, PayoutAddress(markup, 1))
     await cluster.client.submit_payout_address(address)
-    paid = max(record.body.updates, key=lambda item: item.reward)
-    unpaid = next(item for item in record.body.updates if item.deferral_reason == "no_gain")
+    paid = max(updates, key=lambda item: item.reward)
     for key, expected in (
         (f" {paid.commit.key.upper()} ", f"{paid.reward:,}"),
         (unpaid.commit.key, "Pay is deferred: The update raises the loss"),
