@@ -39,7 +39,7 @@ On a running pool with 4,000 templated tickets and three jobs (bytes, GPT-NeoX, 
 
 Training text is never held out, even for another base model: nothing shows whether that model is a merged export. Held-out text that rounds have disclosed is dropped,
 unless `reuse_held_out` is set, which makes the same choice within one job. Packed rows spread a long document over many batches, so a few rounds disclose a part of most.
-Not carried over from `add-data`: the removal of public passages from a held-out document that is under 75% another job's text.
+Plain text of which half is another job's training text is held out without those passages. Only that step decodes and encodes the earlier rows, since plain text has no template.
 
 **The running job keeps disclosing while the next is fitted.** A margin of some rounds would waste the scarcest data, and still be a guess. So when the
 comparison finds shared text, it first logs `AwaitJob`, and then reads the counts. `StartJob` repeats them, and is refused if a `pool resume` let rounds use more. A plain pause

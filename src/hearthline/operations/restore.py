@@ -260,14 +260,12 @@ def _rebase_inputs(
     if not history.is_complete:
         segments.mark_lost_withdrawals(pool_path, backup_path)
         records = segments.read_segment_records(pool_path, ())
-        # A lost job has disclosed the held-out text that it shared, in an order of its own.
-        shared_roots = (record.shared_roots for record in records)
         key_paths = (backup_path or pool_path).glob(f"{layout.NODES_DIRECTORY}/*/key")
         history = history._replace(
             segments=[record.segment for record in records],
             withdrawn_roots={
                 record.segment.held_out_root for record in records if record.is_withdrawal_lost
-            }.union(*shared_roots),
+            },
             operator_keys=[get_public_key(load_key(path)) for path in key_paths],
         )
     return rebase_database(inputs, inputs.path / DATABASE_FILE_NAME, history)

@@ -107,9 +107,16 @@ def mark_segments_logged(pool_path: Path, logged: Sequence[DataSegment]) -> None
 def mark_lost_withdrawals(pool_path: Path, backup_path: Path | None) -> None:
     """Keep a repeated `add-data` from adding documents that were withdrawn after the backup.
 
-    The lost log may have had a segment that is pending in this copy of its record.
+    The lost log may have had a segment that is pending in this copy of its record. A lost job has
+    disclosed the held-out text that it shared in an order of its own, which no skip covers.
     """
-    for record in read_segment_records(pool_path, ()):
+    records = read_segment_records(pool_path, ())
+    shared_roots = {
+        root for item in records for root in item.shared_roots if root != item.segment.held_out_root
+    }
+    for record in records:
+        if record.segment.held_out_root in shared_roots:
+            record = replace(record, segment=replace(record.segment, is_withdrawn=True))
         if record.publication == "pending":
             record = replace(record, publication="unknown")
             write_segment_record(pool_path, record)

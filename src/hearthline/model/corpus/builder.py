@@ -125,21 +125,23 @@ class SegmentBuilder:
             self._plan = fit_batch_size(self._plan, row_count, options.held_out_percent)
             splitter = Splitter(spool, self._tokenizer, self._plan, self._report, usable)
             pool_share, private_spool = None, spool
+            is_reserved = is_repetitive = np.zeros_like(kept)
             if self._records:
                 self._report_line("Comparing the new documents with the pool's data")
                 kept, eligible, is_repetitive = self._compare_with_pool(spool, usable, splitter)
                 pool_share = self._records[0].held_out_share
-                if is_repetitive.any():
-                    private_spool = self._pool_text.remove_public_passages(
-                        spool, is_repetitive, private_file
-                    )
-            is_reserved = np.zeros_like(kept)
             if self._other_jobs:
-                is_reserved, is_public = self._other_jobs.find_sides(
+                is_reserved, is_public, repeats_job = self._other_jobs.find_sides(
                     spool.fingerprints, sources, options, self._tokenizer.chat
                 )
                 kept = self._drop_documents(kept, is_reserved & is_public, _DISCLOSED_REASON)
                 eligible = eligible & ~is_public
+                is_repetitive = is_repetitive | eligible & repeats_job
+            if is_repetitive.any():
+                other_texts = self._other_jobs.repeated_texts if self._other_jobs else ()
+                private_spool = self._pool_text.remove_public_passages(
+                    spool, is_repetitive, other_texts, private_file
+                )
             held_out, share = splitter.choose_held_out(
                 kept, eligible, private_spool.sizes, options.held_out_percent, pool_share
             )

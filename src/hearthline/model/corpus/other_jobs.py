@@ -46,6 +46,7 @@ class Sides(NamedTuple):
 
     is_held_out: Mask  # it must not become training text
     is_public: Mask  # it must not be held out
+    is_repetitive: Mask  # it must lose its passages of `OtherJobs.repeated_texts` to be held out
 
 
 def load_job_tokenizer(
@@ -80,6 +81,7 @@ class OtherJobs:
     ) -> None:
         self.shared_batch_counts: dict[Digest, int] = {}  # see `JobRecord`
         self.shared_roots: list[Digest] = []  # see `SegmentRecord`
+        self.repeated_texts: list[PoolText] = []  # see `Sides`
         self.has_disclosed_documents = False  # that `may_reuse` would have kept
         self._pool = pool
         self._count_private_batches = count_private_batches
@@ -102,7 +104,7 @@ class OtherJobs:
         chat: ChatRenderer,
     ) -> Sides:
         """Compare the documents with `fingerprints`, which `chat` has rendered from `sources`."""
-        sides = Sides(np.zeros(len(fingerprints), np.bool_), np.zeros(len(fingerprints), np.bool_))
+        sides = Sides(*np.zeros((len(Sides._fields), len(fingerprints)), np.bool_))
         for job_id, records in self._records.items():
             tokenizer = load_job_tokenizer(self._pool, job := self._jobs[job_id])
             documents = self._read_documents(fingerprints, sources, options, tokenizer.chat, chat)
@@ -175,7 +177,9 @@ class OtherJobs:
         is_private = text.select_private_documents(spool, mask, is_public)
         if not self._may_reuse:
             self.has_disclosed_documents |= bool((is_held_out & ~is_public & ~is_private).any())
-        return Sides(is_held_out, ~is_private)
+        if (is_repetitive := is_private & comparison.is_repetitive).any():
+            self.repeated_texts.append(text)
+        return Sides(is_held_out, ~is_private, is_repetitive)
 
     def _count_batches(self, records: Sequence[SegmentRecord], *, is_shared: bool) -> list[int]:
         """Return how many of each segment's last batches count as private."""

@@ -105,14 +105,23 @@ class PoolText:
                 is_private &= ~self._find_disclosed_documents(spool, finder, is_private, record)
         return is_private
 
-    def remove_public_passages(self, spool: Spool, mask: Mask, file: IO[bytes]) -> Spool:
+    def remove_public_passages(
+        self, spool: Spool, mask: Mask, other_texts: Sequence["PoolText"], file: IO[bytes]
+    ) -> Spool:
         """Return a copy of `spool` in `file`, whose documents in `mask` have no public passage.
 
         Counts cannot tell a page with many variants from a template, and neither may be held out.
+        The training text of `other_texts`, which have other tokenizers, is public too.
         """
         finder = OverlapFinder(spool, self._tokenizer)
+        converted = (
+            _convert_rows(self._tokenizer.convert_tokens(block.tokens, text._tokenizer)[None])
+            for text in other_texts
+            for block in text._read_public()
+        )
+        public = itertools.chain(self._read_public(), converted)
         with tempfile.TemporaryFile(dir=self._pool_path) as hash_file:
-            blocks = finder.remove_public_passages(mask, self._read_public(), hash_file)
+            blocks = finder.remove_public_passages(mask, public, hash_file)
             return spool.replace_tokens(file, blocks)
 
     def _find_repeating_documents(

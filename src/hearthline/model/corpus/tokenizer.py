@@ -66,6 +66,13 @@ class CorpusTokenizer:
                     results[index] = self._build_tokens(documents[index], *encoding)
         return [results[index] for index in range(len(documents))]
 
+    def convert_tokens(
+        self, tokens: NDArray[np.int32], source: "CorpusTokenizer"
+    ) -> NDArray[np.int32]:
+        """Return the text of `tokens`, which `source` has encoded, in this tokenizer's tokens."""
+        text = source._tokenizer.decode(split_tokens(tokens)[0].tolist())
+        return self.encode_documents([Document(text, is_first=False, is_last=False)])[0]
+
     def describe_tokens(self, tokens: NDArray[np.int32]) -> list[ExamplePart]:
         """Decode `tokens`, split where the loss starts or stops covering them."""
         token_ids, is_target = split_tokens(tokens)

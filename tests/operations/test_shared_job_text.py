@@ -1,0 +1,68 @@
+"""Text that two jobs share is never held out once it is public, also after a restore."""
+
+import shutil
+
+import pytest
+
+from hearthline.local.pool import LocalPool
+from hearthline.pool.directory import PoolDirectory
+from tests.operations.test_jobs import list_jobs, model_path, nodes, start_job
+from tests.support.corpus import generate_texts, write_json_lines
+from tests.support.jobs import read_markers, write_chats
+from tests.support.operations import destroy_log_archive, invoke_json, run_round, wait_for_storage
+
+__all__ = ["model_path", "nodes"]
+
+
+@pytest.mark.parametrize("is_in_backup", [False, True])
+def test_backup_from_before_a_job_reuses_no_text_that_it_disclosed(
+    nodes, model_path, tmp_path, is_in_backup
+):
+    pool, backup_path, path = nodes.pool, tmp_path / "backup", tmp_path / "first.jsonl"
+    invoke_json("pool", "backup", pool.path, backup_path)
+    if not is_in_backup:
+        path = write_chats(tmp_path / "added.jsonl", 2)
+        invoke_json("pool", "add-data", pool.path, path)
+    start_job(pool, model_path, path, "--set=reuse_held_out=true")
+    number = run_round(pool).header.round_number
+    job, progress = list_jobs(pool)[1]
+    disclosed = read_markers(pool, job, progress.data[-1], end_batch=1)[1]
+    nodes.close()
+    shutil.rmtree(pool.get_node_directory("coordinator-0"))
+    destroy_log_archive(pool)
+    options = ("--keep-held-out", f"--last-opened-round={number}")
+    invoke_json("pool", "restore", pool.path, backup_path, *options)
+    with LocalPool(pool := PoolDirectory(pool.path)) as new_nodes:
+        new_nodes.start_servers()
+        wait_for_storage(pool)
+        paths = (path, write_chats(tmp_path / "new.jsonl", 3))
+        invoke_json("pool", "add-data", pool.path, *paths, "--never-added")
+        ((job, progress),) = list_jobs(pool)
+    unused = set()
+    for segment, count in zip(progress.data, progress.private_batch_counts, strict=True):
+        if not segment.is_withdrawn:
+            unused |= read_markers(pool, job, segment, segment.held_out_batch_count - count)[1]
+    assert disclosed and unused
+    assert not unused & disclosed
+
+
+@pytest.mark.parametrize("command", ["add-data", "start-job"])
+def test_text_is_held_out_without_the_passages_of_another_job(nodes, model_path, tmp_path, command):
+    pool, pages = nodes.pool, generate_texts(200, 1, word_count=60)
+
+    def write_texts(name, texts):
+        return write_json_lines(tmp_path / name, [{"text": text} for text in texts])
+
+    invoke_json("pool", "add-data", pool.path, write_texts("pages.jsonl", pages))
+    comments = generate_texts(len(pages), 2, word_count=30)
+    path = write_texts("variants.jsonl", map(" ".join, zip(comments, pages, strict=True)))
+    if command == "add-data":
+        start_job(pool, model_path, write_texts("other.jsonl", generate_texts(400, 3)))
+        invoke_json("pool", "add-data", pool.path, path)
+    else:
+        start_job(pool, model_path, path)
+    (first, ended), (second, latest) = list_jobs(pool)
+    training = read_markers(pool, first, ended.data[1])[0]
+    held_out = read_markers(pool, second, latest.data[-1])[1]
+    assert len(training) > 100 and len(held_out) > 5
+    assert held_out.isdisjoint(training)
