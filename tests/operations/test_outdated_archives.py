@@ -12,6 +12,7 @@ from devtools.simulation import world
 from hearthline.client.accounts import change_payout_address
 from hearthline.client.log_archive import ArchiveClient
 from hearthline.local.pool import LocalPool
+from hearthline.local.supervisor import Supervisor
 from hearthline.operations.archive_search import ArchiveSearch
 from hearthline.operations.connection import connect_operator
 from hearthline.operations.restore import RestoreOptions, restore_pool
@@ -167,6 +168,21 @@ async def test_rolled_back_disk_does_not_vouch(tmp_path, is_restarted):
         key = get_public_key(KEY)
         account = await read_restored_pool(cluster.pool.path, lambda item: item.get_account(key))
         assert account.payout_address is None
+
+
+async def test_supervisor_of_emptied_coordinators_names_the_restore(tmp_path):
+    async with run_cluster(tmp_path / "pool", storage_count=1, value_count=1000) as cluster:
+        await run_paid_round(cluster)
+        await set_address(cluster, "address", 1)
+        destroy_coordinator(cluster)
+        cluster.processes.restart_node("coordinator-0")
+        async with contextlib.aclosing(Supervisor(cluster.processes).watch_pool()) as reports:
+            with pytest.raises(HearthlineError, match=r"coordinator-0 away, and run .*restore"):
+                await wait_until(partial(is_exhausted, reports))
+
+
+async def is_exhausted(iterator):
+    return await anext(iterator, None) is None
 
 
 async def test_new_disk_and_outdated_node_do_not_vouch_for_a_stopped_one(tmp_path):

@@ -112,3 +112,6 @@ async def test_clients_follow_a_job_and_audit_the_earlier_one(live_pool, tmp_pat
     live_pool.check_exit_codes()
     result = await asyncio.to_thread(invoke_command, "verify", url, "--first-round=1")
     assert result.exit_code == 0 and "(job 2): verified" in result.stdout, result.stdout
+    command = ("pool", "backup", live_pool.pool.path, tmp_path / "backup")
+    manifest = await asyncio.to_thread(invoke_json, *command)
+    assert f"public/{earlier.header.model.digest}" in manifest["files"]

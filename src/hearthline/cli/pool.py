@@ -296,6 +296,11 @@ def back_up_pool(
             f"warning: the starting models of rounds {manifest.unauditable_rounds} are missing, so "
             "their pending pay needs `hearthline pool rebuild --round` or last_waived_round"
         )
+    if manifest.missing_jobs:
+        print_note(
+            f"warning: no storage node returned the last models of jobs {manifest.missing_jobs}; "
+            "keep your older backups"
+        )
     if not manifest.has_latest_model:
         raise HearthlineError(
             "the backup has the ledger, but no storage node returned the latest model or velocity. "

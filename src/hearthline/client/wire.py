@@ -22,6 +22,7 @@ POOL_HEADER = "Hearthline-Pool"  # the ID of the pool that answers
 SIGNATURE_HEADER = "Hearthline-Signature"  # of a `FeedRequest`
 CREDENTIAL_HEADER = "Hearthline-Credential"  # a `Signed[FeedRequest]`, which opens a stream
 ARCHIVED_PATH = "/internal/v1/archived"
+LOST_LOG_MESSAGE = "the coordinators have lost their log"  # in a refusal and in an alert
 STREAM_PATH = "/v1/stream"
 RELAY_PATH = "/v1/relays/{name}"  # precedes the path of a read from the storage node `name`
 FRAME_SIZE = 2**16  # a `CallFrame` ends with the call that reaches this size

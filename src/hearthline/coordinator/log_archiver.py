@@ -24,7 +24,7 @@ from hearthline.client.log_archive import ArchiveClient, ArchiveWriter
 from hearthline.client.private_files import archive_private_files, synchronize_file_objects
 from hearthline.client.retries import compute_backoff_s
 from hearthline.client.storage_transport import StorageTransport
-from hearthline.client.wire import ARCHIVED_PATH
+from hearthline.client.wire import ARCHIVED_PATH, LOST_LOG_MESSAGE
 from hearthline.coordinator import log_archive_formats as formats
 from hearthline.coordinator.log_archive_formats import OpenRound, Progress, StateObject
 from hearthline.coordinator.log_reader import LogReader
@@ -242,7 +242,7 @@ class LogArchiver:
             raise RefusedError(
                 ErrorCode.UNAVAILABLE,
                 f"the archive reaches round {archived.next_round_number - 1} and is ahead of the "
-                "log: the coordinators have lost their log; run `hearthline pool restore`",
+                f"log: {LOST_LOG_MESSAGE}; run `hearthline pool restore`",
             )
         if self._replica.has_unconfirmed_round:
             await self._reader.wait_for_barrier()

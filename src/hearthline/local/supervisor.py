@@ -10,6 +10,7 @@ import msgspec
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
+from hearthline.client.wire import LOST_LOG_MESSAGE
 from hearthline.local.health import check_health
 from hearthline.local.pool import LocalPool
 from hearthline.local.timing import STABLE_UPTIME_S
@@ -38,7 +39,7 @@ class Supervisor:
         self._failure_counts: Counter[str] = Counter()
 
     async def watch_pool(self) -> AsyncIterator[PoolHealth]:
-        """Yield the pool's health repeatedly. Raise HearthlineError if a node keeps failing."""
+        """Yield the pool's health repeatedly. Raise HearthlineError if the pool cannot run."""
         config = self._local_pool.pool.config
         names = {node.url: node.name for node in config.coordinators}
         names |= {node.url: node.name for node in config.storage}
@@ -52,8 +53,21 @@ class Supervisor:
                     nodes[names[url]] = state
                 with contextlib.suppress(RefusedError):
                     status = await client.get_status()
+                    if not status.round_number:
+                        await self._check_log(client)
                 yield PoolHealth(nodes | self._restart_exited_nodes(), status)
                 await asyncio.sleep(CHECK_INTERVAL_S)
+
+    async def _check_log(self, client: CoordinatorClient) -> None:
+        """Coordinators with empty disks look like those of a new pool, but can open no round."""
+        alerts = await client.send_request("/v1/alerts", list[dict[str, str]])
+        if any(LOST_LOG_MESSAGE in alert["message"] for alert in alerts):
+            pool = self._local_pool.pool
+            paths = (str(pool.get_node_directory(node.name)) for node in pool.config.coordinators)
+            raise HearthlineError(
+                f"{LOST_LOG_MESSAGE}; move {', '.join(paths)} away, and run "
+                f"`hearthline pool restore {pool.path}`"
+            )
 
     def _list_removed_names(self) -> set[str]:
         pool = self._local_pool.pool

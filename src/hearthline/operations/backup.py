@@ -55,6 +55,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     files: dict[str, Digest]
     has_latest_model: bool = True  # and its velocity
     unauditable_rounds: list[int] = []  # with pending pay, but without their starting model
+    missing_jobs: list[int] = []  # that have ended, and whose last model no node has returned
 
 
 async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path) -> Manifest:
@@ -71,11 +72,13 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
         missing_names = await fetch_missing_data(connection, pool, state, path)
         missing_rounds: set[int] = set()
         for blob, round_numbers in await _list_required_models(connection, state):
-            if not (blob_path := path / layout.PUBLIC_DIRECTORY / blob.digest).exists():
-                try:
-                    await connection.storage.download_blob(blob, blob_path)
-                except RefusedError:  # the ledger cannot be recomputed, so it is saved anyway
-                    missing_rounds |= round_numbers
+            if not await _save_model(connection, blob, path):
+                missing_rounds |= round_numbers
+        missing_jobs = [
+            number
+            for number, blob in (await _list_job_models(connection, state)).items()
+            if not await _save_model(connection, blob, path)
+        ]
         manifest = Manifest(
             pool_id=pool.pool_id,
             final_round_number=state.final_round_number,
@@ -83,6 +86,7 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
             unix_time_ms=unix_time_ms,
             has_latest_model=state.next_round_number not in missing_rounds,
             unauditable_rounds=sorted(missing_rounds - {state.next_round_number}),
+            missing_jobs=missing_jobs,
             files={
                 child.relative_to(path).as_posix(): files.compute_blob_ref(child).digest
                 for child in sorted(filter(Path.is_file, path.rglob("[!.]*")))
@@ -141,6 +145,24 @@ async def _list_required_models(
     for blob, number in starts:
         models.setdefault(blob.digest, (blob, set()))[1].add(number)
     return list(models.values())
+
+
+async def _list_job_models(connection: PoolClients, state: PoolState) -> dict[int, BlobRef]:
+    """Return the last model of each ended job that has a final round, by job number."""
+    models = {}
+    for job in state.ended_jobs:
+        last_round = min(job.last_round or 0, state.final_round_number)
+        if (number := await connection.find_previous_round(last_round + 1)) >= job.first_round:
+            models[job.number] = (await connection.coordinator.get_header(number)).model
+    return models
+
+
+async def _save_model(connection: PoolClients, blob: BlobRef, path: Path) -> bool:
+    """Download `blob` unless the backup at `path` has it, and return whether it has it then."""
+    if not (blob_path := path / layout.PUBLIC_DIRECTORY / blob.digest).exists():
+        with suppress(RefusedError):  # the ledger cannot be recomputed, so it is saved anyway
+            await connection.storage.download_blob(blob, blob_path)
+    return blob_path.exists()
 
 
 def read_manifest(path: Path) -> Manifest:

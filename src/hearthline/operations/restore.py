@@ -195,15 +195,18 @@ def _choose_source(
     backup_round = manifest.opened_round_number if manifest else 0
     last_round = options.last_opened_round
     problem = "no storage node or bucket that answers has this pool's archive"
+    remedy = "Start all storage nodes and retry"
     if archived is not None:
         next_round = archived.progress.next_round_number
         doubt = search.describe_doubt(archived, trusts_disks=options.is_planned_move)
         if (min_round := max(seen_round, backup_round, last_round or 0)) > next_round:
             problem = f"it ends before round {next_round}, but {min_round} has opened"
         elif doubt and not options.is_archive_current:
-            problem = (
-                f"{doubt}. {_describe_state(archived)} Pass --archive-is-current only if no disk "
-                "was rolled back, and these copies were written until the pool stopped"
+            problem = doubt
+            remedy = (
+                f"{_describe_state(archived)} Pass --archive-is-current if these copies were "
+                "written until the pool stopped and no disk was rolled back, as when all nodes "
+                "stopped or rebooted together. Otherwise, start any stopped storage nodes and retry"
             )
         else:
             return archived, LostHistory(
@@ -217,8 +220,8 @@ def _choose_source(
             archived = None
     if last_round is None:
         raise HearthlineError(
-            f"the log archive does not tell which rounds have opened: {problem}. Start all storage "
-            "nodes and retry. If they are lost, name the bucket as s3://BUCKET, or pass "
+            f"the log archive does not tell which rounds have opened: {problem}. {remedy}. "
+            "If they are lost, name the bucket as s3://BUCKET, or pass "
             "--last-opened-round with the highest round number in the nodes' logs or in the output "
             "of an earlier restore, plus 1"
         )
