@@ -25,6 +25,7 @@ from hearthline.pool.keys import load_key
 from hearthline.protocol import entries
 from hearthline.protocol.arithmetic.tensors import decode_tokens
 from hearthline.protocol.crypto import get_public_key, sign_message
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import LeaveRequest, PayoutAddress
 from hearthline.protocol.records import Phase
 from hearthline.protocol.scoring.measurements import ScoringConfig
@@ -48,7 +49,7 @@ class TotalLossRun:
 
     def __init__(self, path, seed, stack):
         self.path, self.seed, self.rng, self.stack = path, seed, random.Random(seed), stack
-        self.history, self.moments = Acknowledgements(), []
+        self.history, self.moments, self.loss_count = Acknowledgements(), [], 0
         self.pool = pool = create_tiny_pool(
             path / "pool-0",
             coordinator_count=self.rng.choice([1, 3]),
@@ -136,7 +137,7 @@ class TotalLossRun:
     def _kill_coordinators(self, coordinators):
         for name in coordinators.names:
             coordinators.pause_node(name)  # all at once
-        loss_time = time.monotonic()
+        loss_time, self.loss_count = time.monotonic(), self.loss_count + 1
         for name in coordinators.names:
             coordinators.kill_node(name)
         return loss_time
@@ -149,10 +150,16 @@ class TotalLossRun:
         self.pool = PoolDirectory(path)
 
     async def _repeat_step(self, step, connection):
-        rng = random.Random(self.rng.random())
-        while True:
-            await asyncio.sleep(rng.uniform(0, 1))
-            await step(connection, rng)
+        rng, loss_count = random.Random(self.rng.random()), self.loss_count
+        try:
+            while True:
+                await asyncio.sleep(rng.uniform(0, 1))
+                await step(connection, rng)
+        except (
+            RefusedError
+        ) as error:  # an upload does not retry, so it fails before it is cancelled
+            if error.code is not ErrorCode.UNAVAILABLE or loss_count == self.loss_count:
+                raise
 
     async def _set_address(self, connection, rng):
         key, number = rng.choice(self.keys), next(self.counter)
