@@ -5,8 +5,11 @@ import shutil
 import pytest
 
 from hearthline.local.pool import LocalPool
+from hearthline.operations import add_data as add_data_module
+from hearthline.operations import start_job as start_job_module
 from hearthline.pool.directory import PoolDirectory
-from tests.operations.test_jobs import list_jobs, model_path, nodes, start_job
+from hearthline.protocol.errors import HearthlineError
+from tests.operations.test_jobs import list_jobs, model_path, nodes, start_job, use_batches
 from tests.support.corpus import generate_texts, write_json_lines
 from tests.support.jobs import read_markers, write_chats
 from tests.support.operations import destroy_log_archive, invoke_json, run_round, wait_for_storage
@@ -44,6 +47,31 @@ def test_backup_from_before_a_job_reuses_no_text_that_it_disclosed(
             unused |= read_markers(pool, job, segment, segment.held_out_batch_count - count)[1]
     assert disclosed and unused
     assert not unused & disclosed
+
+
+def test_interrupted_job_reuses_no_text_of_an_addition_that_was_completed_since(
+    nodes, model_path, tmp_path, monkeypatch
+):
+    pool, path = nodes.pool, write_chats(tmp_path / "added.jsonl", 2)
+
+    def interrupt_command(*_):
+        raise HearthlineError("interrupted")
+
+    invoke_json("pool", "withdraw-data", pool.path, 0)  # so that no other count changes
+    with monkeypatch.context() as patch:
+        patch.setattr(add_data_module, "AddData", interrupt_command)
+        patch.setattr(start_job_module, "_log_job", interrupt_command)
+        with pytest.raises(HearthlineError, match="interrupted"):
+            invoke_json("pool", "add-data", pool.path, path, "--held-out-percent=50")
+        with pytest.raises(HearthlineError, match="interrupted"):
+            start_job(pool, model_path, path)
+    invoke_json("pool", "add-data", pool.path)
+    use_batches(pool, 3)
+    start_job(pool, model_path, path)
+    (first, ended), (second, _) = list_jobs(pool)
+    used_count = ended.data[1].held_out_batch_count - ended.private_batch_counts[1]
+    disclosed = read_markers(pool, first, ended.data[1], end_batch=used_count)[1]
+    assert disclosed and disclosed.isdisjoint(read_markers(pool, second, second.data)[1])
 
 
 @pytest.mark.parametrize("command", ["add-data", "start-job"])

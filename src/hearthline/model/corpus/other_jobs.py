@@ -189,15 +189,16 @@ class OtherJobs:
         if self._may_reuse or not is_shared:
             return [segment.held_out_batch_count for segment in segments]
         logged = self._count_private_batches(roots)
-        self.shared_batch_counts |= logged
         # Rounds that a restore has lost may have used any batch of a segment that is not pending.
-        return [
+        counts = [
             logged.get(
                 segment.held_out_root,
                 segment.held_out_batch_count if record.publication == "pending" else 0,
             )
             for record, segment in zip(records, segments, strict=True)
         ]
+        self.shared_batch_counts.update(zip(roots, counts, strict=True))
+        return counts
 
 
 def _set_withdrawn(record: SegmentRecord, is_withdrawn: bool) -> SegmentRecord:
