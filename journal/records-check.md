@@ -54,3 +54,36 @@ These followed from reading. Each later became a test in the same file, and fail
 | The old coordinator runs again between the restore and the new one's first upload | [A fence](bugs/former-coordinator-acknowledges-after-restore.md). |
 
 Two inputs still pass with only a count or none: rows whose `split` column says `test`, and files named `heldout` or `holdout`. Neither is promised.
+
+## A second check: further jobs
+
+Another tester, who wrote none of the code either, combined `start-job` with restores, and with data that two jobs share. Each find has a test, which for all but the last failed first.
+
+| Trigger | Effect and fix |
+|---|---|
+| A backup in job 2, then the loss of all storage | [Job 1's model was gone](bugs/backup-omits-model-of-earlier-job.md). |
+| A lost job had shared text through `add-data`, or under `reuse_held_out` | The restored job scored on disclosed text. Each segment now records what it shares. |
+| The shared segment was itself added after the backup | [It came back unchanged](bugs/lost-segment-repeats-text-of-a-lost-job.md). |
+| `add-data` and `start-job` with the same files, both interrupted, and completed in that order | [The job held out disclosed text](bugs/interrupted-job-repeats-text-of-a-later-addition.md). |
+| Text that is two thirds another job's training text | [It was held out whole](bugs/job-holds-out-passages-of-another-job.md). |
+| `up` after the loss of the coordinator's directory, seen by hand | [It printed "healthy", and advised `pool resume`](bugs/up-advises-resume-after-lost-log.md). |
+
+A default pool has one storage node. While that runs, one command restores it. After a stop or reboot, it needs `--archive-is-current`. The refusal named
+the option, but ended with "start all storage nodes and retry", which changes nothing. It now says that a reboot is the case for the option.
+
+**What held.** One pool with a validator and four workers that were never restarted ran three jobs, the second with the first one's data and as much again.
+Its coordinator and the operator's directory were destroyed four times: before a switch, while `start-job` held back the rounds, right after it, and with the
+old job's round still open. Each restore was one command. Rounds continued, a repeated `start-job` started no further job, all pending and deferred pay was audited,
+`verify` passed from round 1, and each job exported its last final model. The two settlements paid each key with an address exactly what had vested. Then the storage was
+destroyed too, and a backup of job 2 was restored. The clients went back to job 2, and on to job 3 when the command was repeated.
+
+A segment that was withdrawn before the backup, and shared by a lost job, disclosed nothing twice when it was added again. With claims of honest and false updates, four random sequences of
+audits, backups, settlements and four restores paid each key what a pool without restores paid (`tests/operations/test_restored_claims.py`). With real workers, a refund that a lost round
+had paid was not paid again. That needs two validators with one replay each, or else the false update fails in its own round.
+
+**Left as it is.** After the restore of an earlier job's backup, `pool.toml` still has the lost job's learning rate, which `pool apply` would set; the manual says so.
+By reading: the marks that such a restore writes into `corpus/` replace no copy in an archive that has partly survived, so a second loss of that directory drops them.
+
+**The tests.** The regrouping test had lost a scenario: without an archive, it added only text that was never disclosed. It repeats the lost addition again.
+Seed 8011 of `benchmarks/total_loss.py` failed in the test itself: an upload that follows the kill fails before its command is cancelled. Seed 8014 stalled on one core, where
+no worker met the window of 1.5 s, and so nothing became payable; it passed once it had three cores.
