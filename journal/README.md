@@ -9,6 +9,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Storage nodes close deadlines with their own reports](window-closing.md)
 - [Warning about a site whose loss stops the pool](site-warnings.md)
 - [A restore from the log's archive](log-archive.md)
+- [An independent check of deadlines, slow links and cuts](failures-check.md)
 - [An independent check of restores, exports, data and payouts](records-check.md)
 - [Certifying a round by a replayed sample](certification.md)
 - [Certification in the simulator](certification-simulation.md)

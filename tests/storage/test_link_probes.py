@@ -1,7 +1,11 @@
 """A storage node whose heartbeats pass, but whose responses trickle."""
 
+import asyncio
+import contextlib
 from collections import Counter
 from types import SimpleNamespace
+
+import pytest
 
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.parameters import Parameters
@@ -66,3 +70,24 @@ def test_busy_link_sends_no_probe(monkeypatch):
     for time_s, sent_size in enumerate([0, 10**6, 10**8]):  # noqa: B007
         sizes.append(len(monitor.build_response().body))
     assert sizes == [500_000, 500_000, 0]
+
+
+@pytest.mark.parametrize(
+    "delay_s",
+    [0, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="the probe times out first"))],
+)
+async def test_source_is_slow_although_its_full_link_also_delays_the_headers(monkeypatch, delay_s):
+    @contextlib.asynccontextmanager
+    async def open_response(*arguments):
+        await asyncio.sleep(delay_s)
+        yield SimpleNamespace(read=asyncio.Event().wait, content=SimpleNamespace(total_bytes=0))
+
+    monkeypatch.setattr(link_probes.psutil, "net_io_counters", lambda pernic: {})
+    context = SimpleNamespace(
+        parameters=Parameters(),
+        peers=SimpleNamespace(open_response=open_response),
+        store=SimpleNamespace(disk=None),
+    )
+    monitor = link_probes.LinkMonitor(context)
+    monitor._latencies_s["storage-1"] = 0.0
+    assert await monitor._is_source_slow("storage-1")
