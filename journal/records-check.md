@@ -82,7 +82,6 @@ audits, backups, settlements and four restores paid each key what a pool without
 had paid was not paid again. That needs two validators with one replay each, or else the false update fails in its own round.
 
 **Left as it is.** After the restore of an earlier job's backup, `pool.toml` still has the lost job's learning rate, which `pool apply` would set; the manual says so.
-By reading: the marks that such a restore writes into `corpus/` replace no copy in an archive that has partly survived, so a second loss of that directory drops them.
 
 **The tests.** The regrouping test had lost a scenario: without an archive, it added only text that was never disclosed. It repeats the lost addition again.
 Seed 8011 of `benchmarks/total_loss.py` failed in the test itself: an upload that follows the kill fails before its command is cancelled. Seed 8014 stalled on one core, where

@@ -8,7 +8,14 @@ from hearthline.local.pool import LocalPool
 from hearthline.operations import add_data as add_data_module
 from hearthline.operations import start_job as start_job_module
 from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.segments import (
+    SegmentRecord,
+    adopt_logged_segments,
+    find_segment_record,
+    write_segment_record,
+)
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import BlobRef, DataSegment
 from tests.operations.test_jobs import list_jobs, model_path, nodes, start_job, use_batches
 from tests.support.corpus import generate_texts, write_json_lines
 from tests.support.jobs import read_markers, write_chats
@@ -94,3 +101,14 @@ def test_text_is_held_out_without_the_passages_of_another_job(nodes, model_path,
     held_out = read_markers(pool, second, latest.data[-1])[1]
     assert len(training) > 100 and len(held_out) > 5
     assert held_out.isdisjoint(training)
+
+
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_archived_record_of_a_lost_and_shared_segment_is_withdrawn_again(tmp_path, is_lost):
+    """The archive can have kept the record from before the restore that lost the segment."""
+    shared, sharing = (DataSegment(BlobRef(c * 64, 1), 1, c * 64, c * 64, 9) for c in "ab")
+    roots = (shared.held_out_root,)
+    write_segment_record(tmp_path, SegmentRecord(shared, b"", 1, (), ""))
+    write_segment_record(tmp_path, SegmentRecord(sharing, b"", 0, (), "", shared_roots=roots))
+    adopt_logged_segments(tmp_path, [] if is_lost else [shared], dict.fromkeys(roots, 2))
+    assert find_segment_record(tmp_path, shared).segment.is_withdrawn == is_lost

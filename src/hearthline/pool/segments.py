@@ -104,16 +104,19 @@ def mark_segments_logged(pool_path: Path, logged: Sequence[DataSegment]) -> None
             write_segment_record(pool_path, replace(record, publication="complete"))
 
 
+def _list_shared_roots(records: Sequence[SegmentRecord]) -> set[Digest]:
+    """A lost job has disclosed these segments' text in its own order, which no skip covers."""
+    return {
+        root for item in records for root in item.shared_roots if root != item.segment.held_out_root
+    }
+
+
 def mark_lost_withdrawals(pool_path: Path, backup_path: Path | None) -> None:
     """Keep a repeated `add-data` from adding documents that were withdrawn after the backup.
 
-    The lost log may have had a segment that is pending in this copy of its record. A lost job has
-    disclosed the held-out text that it shared in an order of its own, which no skip covers.
+    The lost log may have had a segment that is pending in this copy of its record.
     """
-    records = read_segment_records(pool_path, ())
-    shared_roots = {
-        root for item in records for root in item.shared_roots if root != item.segment.held_out_root
-    }
+    shared_roots = _list_shared_roots(records := read_segment_records(pool_path, ()))
     for record in records:
         if record.segment.held_out_root in shared_roots:
             record = replace(record, segment=replace(record.segment, is_withdrawn=True))
@@ -136,12 +139,15 @@ def adopt_logged_segments(
     `used_counts` has the `held_out_root` of each segment that an earlier restore may have lost.
     """
     logged_segments = {segment.held_out_digest: segment for segment in logged}
-    for record in read_segment_records(pool_path, ()):
+    shared_roots = _list_shared_roots(records := read_segment_records(pool_path, ()))
+    for record in records:
         # `withdrawal_start` bounds nothing without the openings of the lost rounds.
         record = replace(record, withdrawal_start=None)
         if segment := logged_segments.get(record.segment.held_out_digest):
             record = replace(record, segment=segment, publication="complete")
-        elif record.publication == "pending" and used_counts.get(record.segment.held_out_root):
+        elif used_counts.get(root := record.segment.held_out_root) and root in shared_roots:
+            record = replace(record, segment=replace(record.segment, is_withdrawn=True))
+        elif record.publication == "pending" and used_counts.get(root):
             record = replace(record, publication="unknown")
         elif record.publication == "pending" and not has_segment_files(pool_path, record.segment):
             get_record_path(pool_path, record.segment).unlink()  # none of its text is public
