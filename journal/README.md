@@ -8,6 +8,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [One live protocol version, and frozen earlier ones](frozen-versions.md)
 - [Storage nodes close deadlines with their own reports](window-closing.md)
 - [Warning about a site whose loss stops the pool](site-warnings.md)
+- [Timing minority faults against a control](fault-table.md)
 - [A restore from the log's archive](log-archive.md)
 - [An independent check of deadlines, slow links and cuts](failures-check.md)
 - [An independent check of restores, exports, data and payouts](records-check.md)
