@@ -63,9 +63,10 @@ Dropping the first round's velocity gave a lower loss in round 2, but no better 
 | Task | PEFT with 512 rows at rates 0.001, 0.003, 0.006 | The pool, by round |
 |---|---|---|
 | Tickets | 35, 86, 98% in 151 to 161 s | 21, 21, 12, 12, 46, 89%, in 4,754 s |
-| Commands | 27, 97, 100% in 169 to 177 s | Not measured: other load cut its shards to 8 to 16 rows |
+| Commands | 27, 97, 100% in 169 to 177 s | 0, 0, 5, 12, 62, 95%, in 4,505 s |
 
-PEFT with 256 rows at 0.003 reached 26% and 19%. In the tickets' run, other load cut six of the 24 shards short.
+PEFT with 256 rows at 0.003 reached 26% and 19%. In the tickets' run, other load cut six of the 24 shards short. In the other, it cut those of the first two rounds to 8 to 16 rows.
+Both runs were stopped after round 6, below PEFT's best accuracy, at 31 and 27 times its CPU seconds.
 
 **Not tried.** A covered round replays every update, so it could omit the declared gains and the screening: about a quarter of its time. Logits only for loss targets and a shared prompt prefix would
 save more, but change the rounding of existing pools' known answers. Ten times also needs the four workers to learn more than one does.
