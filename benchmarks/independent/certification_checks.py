@@ -164,6 +164,8 @@ def check_weights(history):
         record = history.records[number]
         rules = record["body"]["challenge"]["rules"]
         is_certified = not record["header"]["fallback_reason"]
+        if update["commit"]["body"]["sequence_count"] < rules["shard_sequence_count"]:
+            is_certified &= not rules.get("requires_partial_shard_replay")
         is_trusted = (
             update["standing"] == "reference"
             or update["replay"] in REPRODUCED

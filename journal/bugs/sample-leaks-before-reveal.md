@@ -18,6 +18,16 @@
   rose by 11 or 12 in the three rounds without that key in the sample, and by 8 or 9 in the two others. An attacker that reveals only if no report is missing is never refuted,
   and gets about 1 / (e x 50) = 0.7% of the weight (calculated). Hiding that counter would not do: the log's index and the pool time show each batch too.
   Reporting after each update's reveal would be worse, since the keys that reveal last could count the missing reports of full shards.
-- **What remains:** A replay that ends after half of the reveal window is still visible, and so are a validator's repeated row downloads among all others. Giving partial shards weight only
-  after a replay would close every such channel, but a pool of slow workers would then learn as in a fallback.
+- **The defaults outlasted that time.** The number of parts follows `commit_window_ms`, but the window [grows with the sample](../replay-defaults.md). Each of 12 validators has nine
+  replays of about 190 s, in eight parts. Three sampled partial shards take 71 s of the 60 s, and six outlast the reveal window (calculated). An attacker can add honest partial shards to get there.
+
+  | Option | Result |
+  |---|---|
+  | More checkpoints | 30 per replay for 12 validators, and about 380 for 3, each of which has 30 replays. |
+  | Report after the longest possible remainder | About 3.5 minutes for 3 or 12 validators. The round would wait for replays. |
+  | No weight if the drawn sample turns out late | Unsound: the attacker withholds when it sees the delay, and is never refuted. |
+  | Never merge an unreplayed partial shard | A large pool of slow workers would learn as in a fallback. |
+  | **The same, only if the opening allows late reports** | Chosen. Such a round's window has grown, so a worker has several times a shard's time. Pay is unchanged. |
+
+- **What remains:** The rule trusts `sequence_replay_us`, which has a margin of 1.4, so much slower validators still report late. The same margin must cover the running part of an earlier audit. A validator's repeated row downloads are visible among all others.
 - **Tests:** `tests/protocol/test_sample_secrecy.py`, `tests/validator/test_report_delay.py` and `tests/validator/test_checkpoints.py`.

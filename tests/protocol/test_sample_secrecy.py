@@ -11,7 +11,7 @@ from hearthline.protocol.committees.samples import Sample
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.records import Phase
 from hearthline.protocol.scoring.decisions import ReplayVerdict
-from tests.support.certification import WORKERS, CertifyingPool
+from tests.support.certification import WORKERS, CertifyingPool, get_results
 from tests.support.committees import (
     get_answered_task,
     hold_replays,
@@ -85,3 +85,30 @@ def test_sample_reports_wait_for_the_end_of_any_partial_shard(early_close_ms):
     assert len(samples) == len(sampled_keys) and pool.machine.time_ms >= end_ms
     updates = pool.finish_round().body.updates
     assert sum(item.replay is ReplayVerdict.CONFIRMED for item in updates) == len(sampled_keys)
+
+
+@pytest.mark.parametrize(("sequence_replay_us", "has_weight"), [(150_000, False), (40_000, True)])
+def test_unreplayed_partial_shard_has_weight_only_if_its_report_cannot_be_late(
+    sequence_replay_us, has_weight
+):
+    """The first case has a twentieth of the default times for 12 validators.
+
+    Each has 9 samples, and up to 7 of 64 sequences of each remain: 9.5 s or 2.5 s, with 3 s to
+    report. A key that sees late reports can withhold its sampled updates, and reveal the others.
+    """
+    windows = {"commit_window_ms": 21_000, "reveal_window_ms": 6000}
+    pool = CertifyingPool(sequence_replay_us=sequence_replay_us, **windows)
+    sampled_keys, other_keys = pool.reserve_and_split()
+    honest_key, false_key = sampled_keys[0], other_keys[0]
+    counts = dict.fromkeys([honest_key, *other_keys[:10]], 63)
+    pool.submit_updates(WORKERS, {false_key: "poison"}, sequence_counts=counts)
+    results = get_results(record := pool.finish_round())
+    assert record.header.fallback_reason is None
+    assert any(results[key].weight for key in other_keys[:10]) == has_weight
+    assert all(results[key].credit for key in other_keys[1:10])
+    assert any(results[key].reward for key in other_keys[1:10])
+    reasons = {results[key].no_weight_reason for key in other_keys[:10]}
+    assert ("partial_shard" in reasons) != has_weight
+    assert results[honest_key].replay is ReplayVerdict.CONFIRMED
+    for key in (honest_key, *other_keys[10:]):
+        assert results[key].no_weight_reason in (None, "no_gain")

@@ -7,26 +7,19 @@ from pathlib import Path
 import numpy as np
 
 from hearthline.model.training import Checkpoint
+from hearthline.protocol.committees.partial_replays import compute_part_size
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.shards import Shard
 from hearthline.validator.buffers import BufferStore
 
-_PART_COUNT_RANGE = (8, 64)  # of a replay; each further part costs a checkpoint
 _MEMORY_LIMIT = 2**28  # bytes; further checkpoints go to a temporary file
 
 _logger = logging.getLogger(__name__)
 
 
 def list_part_ends(start: int, sequence_count: int, opening: RoundOpening) -> list[int]:
-    """Return the sequence count after each part from `start` on. A part has whole batches.
-
-    A worker chooses how much of one part remains after its commit, and would escape its sample if
-    that outlasted the reveal window. So of replays that fill the commit window, it takes half.
-    """
-    parameters, procedure, (low, high) = opening.parameters, opening.procedure, _PART_COUNT_RANGE
-    count = min(high, max(low, -(-2 * parameters.commit_window_ms // parameters.reveal_window_ms)))
-    batch_size = procedure.training_batch_size
-    part_size = -(-procedure.shard_sequence_count // (count * batch_size)) * batch_size
+    """Return the sequence count after each part from `start` on."""
+    part_size = compute_part_size(opening)
     return [*range(start + part_size, sequence_count, part_size), sequence_count]
 
 

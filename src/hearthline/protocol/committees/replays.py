@@ -28,6 +28,7 @@ from hearthline.protocol.committees.costs import (
     estimate_shard_replay_ms,
 )
 from hearthline.protocol.committees.entries import ReportEntry
+from hearthline.protocol.committees.partial_replays import compute_report_delay_ms
 from hearthline.protocol.committees.records import (
     AuditDraw,
     AuditEvidence,
@@ -184,7 +185,7 @@ class RoundReplays:
         # The replay of a partial shard ends later, and anyone sees when reports are logged. So all
         # reports wait for it, or else its key could withhold a false update that is sampled.
         has_partial_shards = any(shard.sequence_count < shard_size for shard in shards)
-        delay_ms = has_partial_shards * parameters.reveal_window_ms // 2
+        delay_ms = has_partial_shards * compute_report_delay_ms(parameters)
         self._end_ms = max(self._end_ms, registry.clock_ms + delay_ms + parameters.task_timeout_ms)
         if self.are_awaited:
             self._sample_auditors = {}

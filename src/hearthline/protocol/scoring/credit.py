@@ -110,7 +110,7 @@ def find_failed_test(
 
 
 def find_no_weight_reason(
-    standing: Standing, verdict: ReplayVerdict | None, *, is_certified: bool
+    standing: Standing, verdict: ReplayVerdict | None, *, is_certified: bool, requires_replay: bool
 ) -> NoWeightReason | None:
     """Return why an update is not merged. `verdict` is None unless its round replays it."""
     if verdict in _REPRODUCED or standing is Standing.REFERENCE:
@@ -119,7 +119,9 @@ def find_no_weight_reason(
         return _STANDING_REASONS[standing]
     if verdict is not None:
         return NoWeightReason.UNCONFIRMED
-    return None if is_certified else NoWeightReason.FALLBACK
+    if not is_certified:
+        return NoWeightReason.FALLBACK
+    return NoWeightReason.PARTIAL_SHARD if requires_replay else None
 
 
 def compute_credit(
@@ -156,7 +158,11 @@ def compute_credit(
             deferral_reason = DeferralReason.ACCUSED_ROW
     min_gain = rules.reference_credit // _MIN_CREDIT_DIVISOR
     credit = _limit_gain(rules, max(gain, min_gain), sequence_count)
-    reason = find_no_weight_reason(standing, verdict, is_certified=is_certified)
+    is_partial = sequence_count < rules.shard_sequence_count
+    requires_replay = is_partial and rules.requires_partial_shard_replay
+    reason = find_no_weight_reason(
+        standing, verdict, is_certified=is_certified, requires_replay=requires_replay
+    )
     if reason or not gain:
         return Credit(None, credit, 0, deferral_reason, reason or NoWeightReason.NO_GAIN)
     weighted = _limit_gain(rules, min(gain, rules.max_weighted_credit), sequence_count)

@@ -62,6 +62,7 @@ class NoWeightReason(StrEnum):
     UNDELIVERED = "undelivered"
     UNCONFIRMED = "unconfirmed"
     FALLBACK = "fallback"
+    PARTIAL_SHARD = "partial_shard"
     NO_GAIN = "no_gain"
 
 

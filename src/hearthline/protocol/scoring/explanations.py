@@ -46,6 +46,9 @@ _NO_WEIGHTS = {
     NoWeightReason.UNDELIVERED: "The key revealed no update for its previous reservation.",
     NoWeightReason.UNCONFIRMED: "The update was drawn for a replay, which did not confirm it.",
     NoWeightReason.FALLBACK: "The round merged only its replayed and its reference updates.",
+    NoWeightReason.PARTIAL_SHARD: (
+        "The update covers part of its shard, which this round merged only after a replay."
+    ),
     NoWeightReason.NO_GAIN: "The update does not lower the loss on the round's held-out batches.",
 }
 _FALLBACKS = {

@@ -119,6 +119,8 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     reference_sequence_count: int  # of a typical update
     max_credit: int
     max_weighted_credit: int  # a larger credit is paid, but adds no weight
+    # A partial shard gets weight only after its own replay, since its sample may not be secret.
+    requires_partial_shard_replay: bool = False
     full_reward_credit: int  # earns the workers' whole part of round_reward
     full_reward_pay_units: int  # earn the validators' whole part
 

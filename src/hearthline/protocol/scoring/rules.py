@@ -11,7 +11,11 @@ from typing import NamedTuple
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.previews import compute_row_margin_percent, has_previews
-from hearthline.protocol.committees.replays import count_full_reward_replays
+from hearthline.protocol.committees.partial_replays import can_outlast_report_delay
+from hearthline.protocol.committees.replays import (
+    count_announced_replays,
+    count_full_reward_replays,
+)
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening
@@ -215,8 +219,11 @@ def compute_rules(spec: ModelSpec, opening: RoundOpening, screened_count: int) -
     reference = relax_reference(opening.reference, opening.procedure)
     if opening.procedure.mode == "replayed" and has_unmeasured_data(opening):
         reference = replace(reference, excess=0)  # which switches the shard test off
-    counts = (shard_count, validator_count, screened_count)
-    return build_rules(spec, opening.parameters, reference, *counts)
+    parameters = opening.parameters
+    rules = build_rules(spec, parameters, reference, shard_count, validator_count, screened_count)
+    replay_count = count_announced_replays(parameters, validator_count, parameters.max_workers)
+    requires_replay = not rules.is_training_open and can_outlast_report_delay(opening, replay_count)
+    return replace(rules, requires_partial_shard_replay=requires_replay)
 
 
 def build_rules(
