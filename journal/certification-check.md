@@ -59,7 +59,7 @@ certification, pay and validators reported seven standings, which were the check
 | Find | How | State |
 |---|---|---|
 | [Colluders locked a false leaf behind a backlog](bugs/short-grace-locks-false-leaf.md) | Simulated | Fixed |
-| [The times of reports showed whether a partial shard was sampled](bugs/sample-leaks-before-reveal.md) | On a running pool | Fixed, unless a replay outlasts half of the reveal window |
+| [The times of reports showed whether a partial shard was sampled](bugs/sample-leaks-before-reveal.md) | On a running pool | Fixed |
 | [An early close cut off the sample of slow validators](bugs/early-close-cuts-sample.md) | Simulated | Fixed |
 | [Vetting ignored the shard length of the audited job](bugs/vetting-ignores-audited-shard-size.md) | Random histories | Fixed |
 | The black-box check accepted any `claim_amount` | Read | It now bounds each refund by the full rate, but does not recompute it |
@@ -82,6 +82,6 @@ My first guess for the leak, the request counters, was wrong: staked validators 
 ### What remains
 
 - **Slow validators.** Four of 40 that just met `evaluation_time_ms`, 13 times slower than the others, earned 21% of the others' pay, against 56% without the shorter grace period. None was penalized.
-- **Lazy auditors.** For 30 of 80 later audits (150 workers, 12 validators), a record already showed both sketches. A copy earns the audit's pay without work. It repeats a sample's answers, so it misleads only about a disputed one.
+- **Lazy auditors.** For 30 of 80 later audits (150 workers, 12 validators), a record already showed both sketches. A copy earns the audit's pay without work. It repeats a sample's answers, [also false ones](bugs/lazy-auditors-repeat-false-sample.md).
 - **Open training** (read). Crafted updates make honest scorers lose their right to a vote, which [restores the plain median](open-screening.md) for that round.
 - **Not tried:** colluders that accuse only in the last wave, beyond the existing strategies; training on reused held-out batches.

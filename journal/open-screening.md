@@ -48,4 +48,4 @@ Not waiting for the disputes of refuted checks would avoid that in half of the r
 
 Version 4's duplicate rule took only the weight of an exact copy, never its pay, and rescaling evaded it. Its baseline did take pay: while the
 reference's excess was too low for the shard test, the round's own reference updates could set a limit. Without it, open training pays a copy in such rounds, until the
-moving average follows. This is read from the two versions' code, and not measured.
+moving average follows. [A simulation shows it](bugs/open-training-pays-copies.md); how many rounds it affects is not measured.
