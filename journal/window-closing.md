@@ -78,7 +78,7 @@ interruption. The answer of a peer in another site must follow, and it has that 
 A tester then put one client inside a cut around all nine nodes, and the round ended with 0 of 11 reveals. The log therefore checks the outcome: if it could not
 reach a quorum, and most commitments lack a reveal after the drain, the window is repeated. A threshold relative to the keys that were missing when the cut began was not built:
 just before the deadline, those are the late ones. At first any such cut counted, also one of 2 s or after the deadline, and late reveals counted
-whenever most keys were late. The stops must now have left no quorum for 1.5 s before the deadline.
+whenever most keys were late. The stops must now have left no quorum for 1.5 s of the reveal window; a cut in the commit window had counted too.
 
 Two pairs of histories give every server the same input, so no rule is right in both:
 

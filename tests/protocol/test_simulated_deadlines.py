@@ -83,6 +83,13 @@ def test_short_or_late_cut_from_the_log_moves_no_deadline_if_most_are_late(lead_
     assert (result.status.extension_ms, count_late_receipts(result)) == (0, 0)
 
 
+def test_cut_from_the_log_in_the_commit_window_does_not_repeat_the_reveal_window():
+    faults = [Fault("log_cut", name, 500, 4500) for name in NAMES]
+    leads_ms = [(9000, 9000), (9000, 100), *[(9000, -1000)] * 4]
+    result = WindowSimulation(PARAMETERS, 9, faults, leads_ms).run_until_seal()
+    assert (result.status.extension_ms, count_late_receipts(result)) == (0, 0)
+
+
 @pytest.mark.parametrize("lead_ms", [12_000, FAILOVER_MS + 100])
 def test_client_inside_a_cut_does_not_hide_it_from_most_workers(lead_ms):
     class SimulationWithClient(WindowSimulation):

@@ -59,7 +59,7 @@ class Windows:
         self._drain_idle_ms = 0  # since the deadline or the last logged reveal
         self._is_in_outage = False
         self._are_stops_credible = True  # not if the log itself may have been cut off
-        self._cut_ms = 0  # before the deadline, for which stops have left no quorum
+        self._cut_ms = 0  # of the open window, for which stops have left no quorum
         opened_ms = self.deadlines.commit_deadline_ms - self._parameters.commit_window_ms
         self._start_phase(Phase.COMMIT, opened_ms)
 
@@ -293,7 +293,7 @@ class Windows:
     def _start_phase(self, phase: Phase, now_ms: int) -> None:
         self._phase = phase
         self._counted_until_ms = now_ms  # the end of the latest outage that moved this deadline
-        self._outage_count = self._drain_idle_ms = 0
+        self._outage_count = self._drain_idle_ms = self._cut_ms = 0
         self._interruptions: dict[str, list[Interval]] = {}
         self._pending_keys, self._is_in_outage = {}, False
 
