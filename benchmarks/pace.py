@@ -13,7 +13,11 @@ from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from devtools.simulation.timing import Timing
 from hearthline.operations.init import EVALUATION_TIME_FACTOR, fit_quorum_size
-from hearthline.operations.pace_defaults import fit_replay_time, fit_windows
+from hearthline.operations.pace_defaults import (
+    compute_unextended_shard_limit,
+    fit_replay_time,
+    fit_windows,
+)
 from hearthline.operations.pay_defaults import fit_pay_defaults
 from hearthline.operations.risk import fit_committee_size
 from hearthline.protocol.parameters import Parameters
@@ -42,13 +46,14 @@ def fit_parameters(validator_count):
     time_ms = round(1000 * EVALUATION_TIME_FACTOR * evaluation_s)
     parameters = Parameters(min_ticket_bits=0, plateau_rounds=0, evaluation_time_ms=time_ms)
     size = int(TRAINING_SHARE * parameters.commit_window_ms / 1000 / GRADIENT_TIME_S * 15 / 16)
+    parameters = fit_committee_size(parameters, validator_count)
+    parameters = fit_quorum_size(parameters, validator_count, lambda line: None)
+    parameters = fit_replay_time(parameters, GRADIENT_TIME_S, ())
+    size = min(size, compute_unextended_shard_limit(parameters, validator_count, ()) or size)
     training_ms = round(1000 * WORKER_TIME_RATIO * size * GRADIENT_TIME_S)
     parameters = replace(
         parameters, training=replace(parameters.training, shard_sequence_count=size)
     )
-    parameters = fit_committee_size(parameters, validator_count)
-    parameters = fit_quorum_size(parameters, validator_count, lambda line: None)
-    parameters = fit_replay_time(parameters, GRADIENT_TIME_S, ())
     parameters = fit_windows(SPEC, parameters, training_ms, validator_count, ())
     return fit_pay_defaults(SPEC, parameters, validator_count, ()), training_ms
 
@@ -76,7 +81,8 @@ def run_pool(worker_count, validator_count, arguments):
             vested_s.setdefault(transfer.key, pool.machine.time_ms / 1000)
     length_s = statistics.fmean(lengths_s)
     print(
-        f"{worker_count} workers, {validator_count} validators: rounds of {length_s:.0f} s,",
+        f"{worker_count} workers, {validator_count} validators, shards of",
+        f"{parameters.training.shard_sequence_count}: rounds of {length_s:.0f} s,",
         f"training {training_ms / 1000 / length_s:.0%}, {fallback_count} fallbacks,",
         f"passed audits {replay_counts}; first vested pay after",
         f"{min(vested_s.values(), default=float('inf')):.0f} s, for {len(vested_s)} keys after",

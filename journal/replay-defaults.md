@@ -1,6 +1,6 @@
 # Fitting shards to the validators' replays
 
-By default, [the window now grows instead](#growing-the-window-instead). The rule below still sizes the shards for a fixed `commit_window_ms`.
+By default, shards are [sized for the measured speed](#the-default-in-the-end), and a small pool's window grows. The first rule below still applies to a fixed `commit_window_ms`.
 
 ## The problem
 
@@ -70,6 +70,20 @@ No round fell back. Twelve validators with two audits each vet only three keys a
 
 **The margin.** With 1.4 gradients per replayed sequence, 12 validators that were 20% slower finished no audit of an earlier round in three rounds. With 1.6 they finish two per round.
 At half the speed no round fell back, but only one audit ended in four rounds. At a third, one round of four fell back. The fixed window supported a third.
+
+## The default in the end
+
+Growing the window met the goal as it was worded, in rounds, and made the product worse: the rounds were four times as long, and they waited for replays.
+So a pool of several committees now gets the longest shard whose sample fits the window at `sequence_replay_us`. `benchmarks.pace` with 500 workers, one run each:
+
+| Validators | Shard | Round | First vested pay |
+|---|---|---|---|
+| 12 | 1,298 -> 304 | 1,790 -> 486 s | 60 -> 16 min |
+| 40 | 1,298 -> 274 | 1,979 -> 488 s | 66 -> 16 min |
+
+No round fell back, and 400 validators keep the whole shard. By the table of losses above, under a quarter of the shard needs about twice the rounds, which now take about half of the time in all.
+That is an estimate; these shards were not trained. **So the goal in rounds is missed for 12 to 40 validators, by choice.**
+One committee keeps the long shard, since `init` cannot know whether it will have over 12 workers. If it does, its rounds grow, and `init` says so.
 
 ## Options and wrong guesses
 

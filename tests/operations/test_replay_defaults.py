@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from devtools.simulation import world
 from devtools.simulation.world import SPEC
-from hearthline.operations.init import report_replay_limits
+from hearthline.operations.init import choose_shard_limit, report_replay_limits
 from hearthline.operations.pace_defaults import (
     compute_extended_window_ms,
     fit_replay_time,
@@ -124,6 +124,21 @@ def test_window_grows_for_the_sample_unless_the_operator_fixed_it(fixed_names, c
     (line,) = lines
     assert ("grows from 420 s to up to 942 s" in line) == can_grow != line.startswith("Warning")
     assert compute_extended_window_ms(SPEC, parameters, 12, 10) == parameters.commit_window_ms
+
+
+@pytest.mark.parametrize("validator_count", [12, 40, 400])
+def test_default_shard_is_the_longest_whose_sample_extends_no_window(validator_count):
+    parameters = fit_committee_size(Parameters(evaluation_time_ms=1000), validator_count)
+    parameters = fit_replay_time(parameters, 0.091, ())
+    size = choose_shard_limit(SPEC, parameters, validator_count, (), print)
+    for count, is_extended in ((size, False), (size + 2, True)):
+        sized = replace(
+            parameters, training=replace(parameters.training, shard_sequence_count=count)
+        )
+        sized = fit_replay_count(SPEC, sized, validator_count)
+        window_ms = compute_extended_window_ms(SPEC, sized, validator_count, sized.max_workers)
+        assert (window_ms > parameters.commit_window_ms) is is_extended
+    assert choose_shard_limit(SPEC, parameters, 3, (), print) is None
 
 
 @pytest.mark.parametrize(

@@ -382,11 +382,12 @@ def calibrate_model(
     training_sequence_count: int,
     evaluation_tokens: Tokens,
     report_progress: ProgressCallback = lambda share, elapsed_s: None,
-    limit_shard_size: Callable[[ModelSpec, int], int | None] = lambda spec, time_ms: None,
+    limit_shard_size: Callable[[ModelSpec, int, float], int | None] = lambda *arguments: None,
 ) -> Calibration:
     """Check a new pool's base model, and choose its adapter and its configuration.
 
-    `limit_shard_size` returns the longest default shard, given the time of an evaluation here.
+    `limit_shard_size` returns the longest default shard, given `evaluation_time_ms` and
+    `gradient_time_s` of this machine.
     """
     model = load_base_model(base_directory)
     check_model(model, training_tokens)
@@ -398,8 +399,8 @@ def calibrate_model(
     check_network(network, training_tokens, expected_logits)
     sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, evaluation_tokens)
     evaluation_time_ms = math.ceil(sequence_time_ms * spec.batch_sequence_count)
-    max_size = limit_shard_size(spec, evaluation_time_ms)
     gradient_time_s = measure_sequence_time_s(network, adapter, draw_trial_rows(training_tokens))
+    max_size = limit_shard_size(spec, evaluation_time_ms, gradient_time_s)
     training = tune_training(
         network,
         adapter,

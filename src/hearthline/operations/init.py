@@ -20,6 +20,7 @@ from hearthline.model.presets import ModelOptions, get_default_options
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.base_model import count_parameters, locate_model, store_base_files
 from hearthline.operations.pace_defaults import (
+    compute_unextended_shard_limit,
     describe_extended_window,
     fit_replay_time,
     fit_windows,
@@ -291,10 +292,11 @@ def choose_shard_limit(
     fixed_names: Collection[str],
     report_line: Callable[[str], None],
 ) -> int | None:
-    """Return the longest shard that `validator_count` validators replay in an exact window."""
-    is_replayed = parameters.training.mode == "replayed" and validator_count > 0
-    if not (is_replayed and has_exact_commit_window(parameters, fixed_names)):
+    """Return the longest shard that `validator_count` validators replay in the commit window."""
+    if parameters.training.mode != "replayed" or not validator_count:
         return None
+    if not has_exact_commit_window(parameters, fixed_names):
+        return compute_unextended_shard_limit(parameters, validator_count, fixed_names)
     size = compute_default_shard_limit(spec, parameters, validator_count, fixed_names)
     report_line(
         f"Shards are limited to about {size:,} sequences, so that {validator_count:,} validator(s) "
@@ -389,10 +391,13 @@ class _JobBuilder:
         (evaluation_tokens,) = built.evaluation_batches
         report_line = self._report_progress
 
-        def limit_shard_size(spec: ModelSpec, measured_time_ms: int) -> int | None:
+        def limit_shard_size(
+            spec: ModelSpec, measured_time_ms: int, gradient_s: float
+        ) -> int | None:
             if options.shard_sequence_count is not None:
                 return None
             timed = _fit_evaluation_time(parameters, measured_time_ms, fixed_names)
+            timed = fit_replay_time(timed, gradient_s, fixed_names)
             return choose_shard_limit(spec, timed, validator_count, fixed_names, report_line)
 
         result = calibrate_model(

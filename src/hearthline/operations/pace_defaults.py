@@ -5,6 +5,7 @@ from collections.abc import Collection
 
 from msgspec.structs import replace
 
+from hearthline.operations.replay_defaults import MIN_REPLAY_COUNT
 from hearthline.protocol.committees.audits import is_small_pool
 from hearthline.protocol.committees.costs import estimate_shard_replay_ms
 from hearthline.protocol.committees.replays import count_announced_replays, count_covered_updates
@@ -36,6 +37,22 @@ def fit_replay_time(
         return parameters
     time_us = math.ceil(1e6 * REPLAY_TIME_FACTOR * gradient_time_s)
     return replace(parameters, sequence_replay_us=time_us)
+
+
+def compute_unextended_shard_limit(
+    parameters: Parameters, validator_count: int, fixed_names: Collection[str]
+) -> int | None:
+    """Return the longest shard whose sample does not extend the commit window.
+
+    A small pool has no limit: it draws no sample for the few workers that it is sized for.
+    """
+    if not parameters.sequence_replay_us or is_small_pool(parameters, validator_count):
+        return None
+    if "replays_per_validator" not in fixed_names:  # `fit_replay_count` lowers it later
+        parameters = replace(parameters, replays_per_validator=MIN_REPLAY_COUNT)
+    replay_count = count_announced_replays(parameters, validator_count, parameters.max_workers)
+    window_ms = parameters.commit_window_ms - compute_cutoff_ms(parameters)
+    return max(1, 1000 * window_ms // (max(1, replay_count) * parameters.sequence_replay_us))
 
 
 def fit_windows(

@@ -6,7 +6,10 @@ from collections.abc import Collection
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.operations.pace_defaults import compute_extended_window_ms
+from hearthline.operations.pace_defaults import (
+    compute_extended_window_ms,
+    compute_unextended_shard_limit,
+)
 from hearthline.operations.plan_loads import (
     SECONDS_PER_DAY,
     Deployment,
@@ -112,7 +115,11 @@ def estimate_shard_size(
     batch_ms = GRADIENT_PASS_COST * parameters.evaluation_time_ms
     batch_count = TRAINING_SHARE * parameters.commit_window_ms / batch_ms
     size = math.ceil(batch_count * spec.batch_sequence_count)
-    if parameters.training.mode == "replayed" and not parameters.sequence_replay_us:
+    if parameters.training.mode == "replayed" and parameters.sequence_replay_us:
+        size = min(
+            size, compute_unextended_shard_limit(parameters, validator_count, fixed_names) or size
+        )
+    elif parameters.training.mode == "replayed":
         limit = compute_default_shard_limit(spec, parameters, validator_count, fixed_names)
         size = min(size, limit)
     if 2 * spec.value_count < parameters.min_preview_update_size:

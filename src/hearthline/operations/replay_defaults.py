@@ -23,7 +23,7 @@ from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
 MAX_BUSY_PERCENT = 80  # of a round, and of the time for its own replays
 MAX_SCORING_EVALUATION_COUNT = 64  # per round, with votes, disputes and backups
 SMALL_POOL_WORKER_COUNT = 12
-_MIN_REPLAY_COUNT = 2  # for which the shard is shortened; with 1, pay takes twice as long to vest
+MIN_REPLAY_COUNT = 2  # for which the shard is shortened; with 1, pay takes twice as long to vest
 
 
 def estimate_replay_ms(spec: ModelSpec, parameters: Parameters) -> int:
@@ -97,7 +97,7 @@ def compute_default_shard_limit(
 ) -> int:
     """Return the longest default shard. `fit_replay_count` then gives a shorter one more audits."""
     if "replays_per_validator" not in fixed_names:
-        parameters = replace(parameters, replays_per_validator=_MIN_REPLAY_COUNT)
+        parameters = replace(parameters, replays_per_validator=MIN_REPLAY_COUNT)
         parameters = fit_small_pool_replays(parameters, validator_count)
     parameters = limit_small_pool(parameters, validator_count, fixed_names)
     return max(1, _compute_max_shard_size(spec, parameters, validator_count))
@@ -106,7 +106,7 @@ def compute_default_shard_limit(
 def fit_replay_count(spec: ModelSpec, parameters: Parameters, validator_count: int) -> Parameters:
     """Lower `replays_per_validator` until the slowest supported validator keeps up."""
     size = parameters.training.shard_sequence_count
-    min_count = _MIN_REPLAY_COUNT if parameters.sequence_replay_us else 1  # the window can grow
+    min_count = MIN_REPLAY_COUNT if parameters.sequence_replay_us else 1  # the window can grow
     while (count := parameters.replays_per_validator) > min_count:
         if size <= _compute_max_shard_size(spec, parameters, validator_count):
             break
