@@ -102,7 +102,7 @@ class UplinkMonitor:
 
         A peer is absent only if others have answered since: a slow uplink may pass no request.
         """
-        start_s = max(self._answer_times_s.values()) - REQUEST_TIMEOUT_S
+        start_s = max(self._answer_times_s.values(), default=0.0) - REQUEST_TIMEOUT_S
         present_names = {name for name, time_s in self._answer_times_s.items() if time_s > start_s}
         has_healthy_quorum = len(present_names - self._lagging_names) >= self._quorum_size
         return self._peers.state.has_lagging_probes and has_healthy_quorum
