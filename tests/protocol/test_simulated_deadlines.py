@@ -73,7 +73,20 @@ def test_cut_between_storage_and_a_running_log_leaves_late_reveals_late(count, s
 
 
 @pytest.mark.parametrize(
-    ("lead_ms", "duration_ms"), [(17_000, 2000), (2000, 10_000), (500, 10_000), (0, 10_000)]
+    ("lead_ms", "duration_ms"),
+    [
+        (17_000, 2000),
+        (2000, 10_000),
+        (500, 10_000),
+        (0, 10_000),
+        pytest.param(
+            17_000,
+            5000,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="it looks like a cut from the workers"
+            ),
+        ),
+    ],
 )
 def test_short_or_late_cut_from_the_log_moves_no_deadline_if_most_are_late(lead_ms, duration_ms):
     start_ms = DEADLINE_MS - lead_ms
