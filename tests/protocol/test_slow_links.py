@@ -109,3 +109,11 @@ def test_cut_names_its_sites_or_within_a_site_its_nodes():
     assert links.list_cuts(nodes, 0) == [("a", "b"), ("a0", "a1")]
     assert links.get_slow_nodes(nodes, 0) == ()
     assert links.list_cuts(nodes, REPORT_LIFETIME_MS) == []
+
+
+def test_timeouts_with_a_slow_node_name_no_healthy_peer_as_cut():
+    links, nodes = SlowLinks(), tuple(StorageNode(name, "http://node") for name in "abc")
+    links.process_report(SlowLinksEntry("a", ("b", "c"), cut_peers=("b",)), 0)
+    links.process_report(SlowLinksEntry("b", (), cut_peers=("a", "c")), 0)
+    assert links.get_slow_nodes(nodes, 0) == ("a",)
+    assert links.list_cuts(nodes, 0) == [("b", "c")]

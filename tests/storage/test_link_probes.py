@@ -6,6 +6,9 @@ from collections import Counter
 from types import SimpleNamespace
 
 import pytest
+from aiohttp.base_protocol import BaseProtocol
+from aiohttp.http import StreamWriter
+from aiohttp.test_utils import make_mocked_request
 
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.parameters import Parameters
@@ -68,14 +71,30 @@ def test_busy_link_sends_no_probe(monkeypatch):
     context = SimpleNamespace(parameters=Parameters(), store=SimpleNamespace(disk=None))
     monitor, sizes = link_probes.LinkMonitor(context), []
     for time_s, sent_size in enumerate([0, 10**6, 10**8]):  # noqa: B007
-        sizes.append(len(monitor.build_response().body))
+        sizes.append(monitor.choose_probe_size())
     assert sizes == [500_000, 500_000, 0]
 
 
-@pytest.mark.parametrize(
-    "delay_s",
-    [0, pytest.param(2, marks=pytest.mark.xfail(strict=True, reason="the probe times out first"))],
-)
+async def test_headers_of_a_probe_are_written_before_its_body(monkeypatch):
+    monkeypatch.setattr(link_probes.psutil, "net_io_counters", lambda pernic: {})
+    writes = []
+    transport = SimpleNamespace(
+        is_closing=lambda: False,
+        write=lambda data: writes.append(bytes(data)),
+        writelines=lambda chunks: writes.append(b"".join(chunks)),
+    )
+    protocol = BaseProtocol(asyncio.get_running_loop())
+    protocol.transport = transport
+    writer = StreamWriter(protocol, asyncio.get_running_loop())
+    context = SimpleNamespace(parameters=Parameters(), store=SimpleNamespace(disk=None))
+    request = make_mocked_request("GET", link_probes.LINK_PROBE_PATH, writer=writer)
+    await link_probes.LinkMonitor(context).send_probe(request)
+    headers, body = writes
+    assert headers.startswith(b"HTTP/1.1 200") and headers.endswith(b"\r\n\r\n")
+    assert body == bytes(500_000)
+
+
+@pytest.mark.parametrize("delay_s", [0, 2])
 async def test_source_is_slow_although_its_full_link_also_delays_the_headers(monkeypatch, delay_s):
     @contextlib.asynccontextmanager
     async def open_response(*arguments):

@@ -23,7 +23,7 @@ from hearthline.protocol.rounds.slow_links import REPORT_LIFETIME_MS, SOURCE_COU
 from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk_probes import DiskMonitor
-from hearthline.timing import CHECK_INTERVAL_S, NODE_TIMEOUT_S
+from hearthline.timing import CHECK_INTERVAL_S, RESEND_TIMEOUT_S
 
 LINK_PROBE_PATH = "/internal/v1/link-probe"
 
@@ -82,12 +82,20 @@ class LinkMonitor:
     def _min_bytes_per_s(self) -> float:
         return self._context.parameters.storage_bytes_per_s / SLOWDOWN_FACTOR
 
-    def build_response(self) -> web.Response:
-        """Return a probe. It is empty if the link is busy, which shows that it is not slow."""
+    def choose_probe_size(self) -> int:
+        """Return 0 if the link is busy, which shows that it is not slow."""
         size = round(timing.LINK_PROBE_S * self._context.parameters.storage_bytes_per_s)
         size = min(max(size, _MIN_PROBE_SIZE), _MAX_PROBE_SIZE)
-        is_busy = self._sent.measure_rate() >= self._min_bytes_per_s
-        return web.Response(body=bytes(0 if is_busy else size))
+        return 0 if self._sent.measure_rate() >= self._min_bytes_per_s else size
+
+    async def send_probe(self, request: web.Request) -> web.StreamResponse:
+        """Send the headers in their own packet, since a full queue drops mostly large packets."""
+        response, body = web.StreamResponse(), bytes(self.choose_probe_size())
+        response.content_length = len(body)
+        with contextlib.suppress(ConnectionError):  # the observer closes a probe that lags
+            await response.prepare(request)
+            await response.write_eof(body)
+        return response
 
     async def monitor_links(self) -> None:
         """Run until cancelled."""
@@ -152,7 +160,7 @@ class LinkMonitor:
         start_s = time.monotonic()
         with contextlib.suppress(*REQUEST_ERRORS):
             async with (
-                asyncio.timeout(NODE_TIMEOUT_S) as scope,
+                asyncio.timeout(RESEND_TIMEOUT_S) as scope,  # a full queue delays each round trip
                 self._context.peers.open_response(name, "GET", LINK_PROBE_PATH) as response,
             ):
                 scope.reschedule(None)

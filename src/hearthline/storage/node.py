@@ -391,9 +391,9 @@ class StorageServer:
         query = service.read_parameters(request, _BlobQuery)
         return service.encode_response(self._locator.get_copyset(query.digest, query.round_number))
 
-    async def _get_link_probe(self, request: web.Request) -> web.Response:
+    async def _get_link_probe(self, request: web.Request) -> web.StreamResponse:
         self._require_peer(request)
-        return self._links.build_response()
+        return await self._links.send_probe(request)
 
     async def _probe_disk(self, request: web.Request) -> web.Response:
         self._require_peer(request)

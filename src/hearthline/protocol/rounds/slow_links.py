@@ -27,8 +27,12 @@ class SlowLinks(msgspec.Struct):
         return [entry for end_ms, entry in self.reports.values() if now_ms < end_ms]
 
     def list_cuts(self, nodes: tuple[StorageNode, ...], now_ms: int) -> list[tuple[str, ...]]:
-        """Return the pairs of sites without a direct route. Within one site, return its nodes."""
-        sites, cuts = {node.name: node.site or node.name for node in nodes}, set()
+        """Return the pairs of sites without a direct route. Within one site, return its nodes.
+
+        Requests to and from a slow node also time out, so they show no cut.
+        """
+        slow_names, cuts = self.get_slow_nodes(nodes, now_ms), set()
+        sites = {node.name: node.site or node.name for node in nodes if node.name not in slow_names}
         for entry in self.list_reports(now_ms):
             for name in sites.keys() & entry.cut_peers if entry.node in sites else ():
                 ends = {sites[entry.node], sites[name]}
