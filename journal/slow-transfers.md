@@ -75,6 +75,7 @@ and at most 35 s after the deadline, so most figures of 0.4.0 are lower bounds.
 - The seal waits up to `drain_timeout_ms` for a timely reveal that only the slow node has, if its worker cannot [repeat it](orphaned-reveals.md#a-slow-receiver).
 - A sudden drop to 1 Mbit/s in both directions, with three hosts: its probes get no response, so it is not named in that round. Two runs took 4.0 and 9.7 s,
   against 1.0 and 1.7 s. In the second, a sum's upload to it waited 6 s for its hedge. The [kernel's counters](slow-coordinators.md) could tell such a node from a busy one.
+  That case was not repeated after a probe's headers got [their own packet](bugs/very-slow-uplink-is-not-detected.md).
 - A node that is slow only toward workers is not named; they just leave it.
 - A slow route from one validator to the only holder of a sum.
 - Wrong names under peak load or between continents were not measured. Each would cost the node's open sums, and its share of the load for 5 s.
