@@ -53,7 +53,8 @@ The six controls took 3.45, 3.44, 1.16, 1.85, 1.47 and 1.26 s. The first two ran
 | 3968485 | 200000-200013 | none |
 | 5a75575 | 20 from 200014 on | 200019 |
 | 29c1766 | 20 from 200040 on | 200043, 200048 |
+| 725f4bb, four cores each | 201000-201045 | none |
 
 Two runs shared six cores, for the last 40 seeds with other pools. In each failure, all reference workers skipped one round, whose 8 s commit window was nearly over, and it merged nothing.
 A fifth to a third of the keys were too slow in most other rounds too, so the CPU is the likely cause. In 200048, the commit deadline also moved by 7 s before any fault. But 200019 had three slow
-coordinators of five at that opening, and 200043 a coordinator's cut. None was repeated on idle cores.
+coordinators of five at that opening, and 200043 a coordinator's cut. Each passed when it was repeated once, on 725f4bb with five or six idle cores; that changed both the code and the load.
