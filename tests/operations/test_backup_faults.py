@@ -14,6 +14,7 @@ from hearthline.operations import backup
 from hearthline.operations.administration import fetch_storage_reports
 from hearthline.operations.connection import connect_operator
 from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.crypto import SigningKey, get_public_key
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 from tests.support.liveness import wait_until
@@ -120,9 +121,21 @@ def test_change_in_a_restored_directory_does_not_make_it_the_original_one(nodes,
     assert invoke_json(*command)["future_skip_count"] >= skip_count > 0
 
 
+def record_unique_rounds(pool):
+    """Run rounds that a restart from empty disks cannot repeat. Empty ones can be identical."""
+    status = call_pool(pool, lambda connection: connection.coordinator.get_status())
+    invoke_json("pool", "vet-workers", pool.path, get_public_key(SigningKey(bytes(32))))
+    invoke_json("pool", "resume", pool.path)
+    number = status.final_round_number + 3  # the archive's latest state can lag by two rounds
+    call_pool(pool, lambda connection: connection.coordinator.get_header(number, wait=True))
+    invoke_json("pool", "pause", pool.path, "--wait")
+
+
 @pytest.mark.parametrize("is_storage_lost", [False, True])
 def test_restarted_storage_node_does_not_bound_the_lost_rounds(nodes, tmp_path, is_storage_lost):
     pool, path = nodes.pool, tmp_path / "backup"
+    if is_storage_lost:
+        record_unique_rounds(pool)
     number = invoke_json("pool", "backup", pool.path, path)["final_round_number"] + 1
     invoke_json("pool", "resume", pool.path)
     call_pool(pool, lambda connection: connection.coordinator.get_header(number + 8, wait=True))
