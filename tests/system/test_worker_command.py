@@ -2,6 +2,7 @@
 
 import asyncio
 import json
+import re
 import signal
 import subprocess
 
@@ -19,7 +20,9 @@ def live_pool(tmp_path_factory):
     """Its windows outlast any training, and close early."""
     options = {"shard_sequence_count": 16}
     windows = {"commit_window_ms": 120_000, "reveal_window_ms": 60_000, "early_close_ms": 15_000}
-    with start_live_pool(tmp_path_factory.mktemp("pool"), options, **windows) as pool:
+    with start_live_pool(
+        tmp_path_factory.mktemp("pool"), options, reward_unit="credits", **windows
+    ) as pool:
         yield pool
 
 
@@ -44,13 +47,20 @@ def test_check_says_why_a_machine_does_not_qualify(live_pool, tmp_path):
     output = run_command("worker", live_pool.urls[0], *options, exit_code=5).stdout
     assert (
         "no: this machine cannot run job 1 (tiny): device" in output
-        and "about 0 per hour" in output
+        and "about 0 credits per hour" in output
     )
+
+
+def test_check_refuses_an_upload_limit_that_misses_the_send_by_time(live_pool, tmp_path):
+    options = ("--check", "--processes=2", "--max-mbit=0.002", "--cache-directory", tmp_path)
+    output = run_command("worker", live_pool.urls[0], *options, exit_code=5).stdout
+    output = " ".join(output.split())
+    assert "no: --max-mbit allows this process 0.001 Mbit/s" in output and "send-by" in output
 
 
 def test_sigterm_lets_each_process_finish_its_committed_round(live_pool, tmp_path):
     url, log_path = live_pool.urls[0], tmp_path / "log"
-    command = [*HEARTHLINE, "worker", url, "--processes=2", "--payout-address=mine"]
+    command = [*HEARTHLINE, "worker", url, "--processes=2", "--payout-address=mine", "--max-mbit=4"]
     command += ["--directory", tmp_path / "worker", "--cache-directory", tmp_path / "cache"]
     with log_path.open("w") as log, subprocess.Popen(command, stderr=log) as process:
         try:
@@ -73,3 +83,8 @@ def test_sigterm_lets_each_process_finish_its_committed_round(live_pool, tmp_pat
         assert outcome.measurement is not None
         account = invoke_json("rewards", url, "--directory", tmp_path / name)["account"]
         assert account["payout_address"]["address"] == "mine"
+        assert account["reward_unit"] == "credits"
+    log = log_path.read_text()
+    assert re.search(r"balance [\d,]+ credits", log) and "send-by" not in log
+    rates = re.findall(r"the uplink \(([\d.]+) Mbit/s\)", log)
+    assert rates and max(map(float, rates)) <= 2

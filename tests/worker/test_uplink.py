@@ -1,9 +1,12 @@
 """How a worker's uplink decides whether it trains."""
 
+import asyncio
 import logging
+import time
 
 import pytest
 
+from hearthline.client.upload_limiter import UploadLimiter
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.genesis import ModelSpec, TensorSpec
 from hearthline.protocol.parameters import Parameters
@@ -50,3 +53,26 @@ async def test_sufficient_rate_is_kept_until_it_is_forgotten_or_the_window_shrin
     assert [await monitor.can_upload_update(PARAMETERS) for _ in range(3)] == [False, True, True]
     assert not await monitor.can_upload_update(Parameters(reveal_window_ms=200))
     assert not rates
+
+
+@pytest.mark.parametrize(
+    ("max_rate", "expected", "expected_text"),
+    [(1.1 * SIZE, True, "may earn nothing"), (0.49 * SIZE, False, "does not train")],
+)
+async def test_low_upload_limit_is_named_before_each_round(
+    rates, caplog, max_rate, expected, expected_text
+):
+    rates.append(max_rate)
+    monitor = uplink.UplinkMonitor(None, SPEC, max_rate)
+    assert [await monitor.can_upload_update(PARAMETERS) for _ in range(2)] == [expected] * 2
+    assert caplog.text.count("may miss the send-by time") == caplog.text.count(expected_text) == 2
+
+
+async def test_concurrent_uploads_share_the_limit():
+    limiter, data, start_s = UploadLimiter(100_000), bytes(range(250)) * 40, time.monotonic()
+
+    async def upload_data():
+        return b"".join([chunk async for chunk in limiter.pace_buffer(data)])
+
+    assert await asyncio.gather(upload_data(), upload_data()) == [data, data]
+    assert time.monotonic() - start_s >= 0.19  # a lower bound, so load cannot break it

@@ -19,6 +19,7 @@ from hearthline.cli.options import (
     resolve_public_key,
 )
 from hearthline.cli.output import escape_text, print_fields, print_json, print_table
+from hearthline.protocol.amounts import format_amount, format_heading
 from hearthline.timing import REQUEST_TIMEOUT_S
 
 if TYPE_CHECKING:
@@ -42,34 +43,38 @@ _TRANSFER_REASONS = {
 }
 
 
-def describe_stake(stake: "Stake", minimum_stake: int = 0) -> str:
+def describe_stake(stake: "Stake", unit: str, minimum_stake: int = 0) -> str:
+    amount = format_amount((stake.unconfirmed or stake).amount, unit)
     if stake.unconfirmed:
-        return f"0, unconfirmed since a restore; the backup had {stake.unconfirmed.amount:,}"
+        return f"0, unconfirmed since a restore; the backup had {amount}"
     if stake.release_round is None and stake.amount < minimum_stake:
-        return f"{stake.amount:,}, below the minimum of {minimum_stake:,}; not drawn"
+        return f"{amount}, below the minimum of {minimum_stake:,}; not drawn"
     if stake.release_round is None:
-        return f"{stake.amount:,}, eligible from round {stake.first_round}"
+        return f"{amount}, eligible from round {stake.first_round}"
     state = "ejected" if stake.is_ejected else "retired"
-    return f"{stake.amount:,}, {state}, free from round {stake.release_round}"
+    return f"{amount}, {state}, free from round {stake.release_round}"
 
 
 def _print_account(account: "Account", minimum_stake: int = 0, is_worker: bool = False) -> None:
     from hearthline.client.accounts import REFUSED_ADDRESS_WARNING, describe_vetting
 
+    unit = account.reward_unit
     print_fields(
         {
             "Key": account.key,
             "Standing": describe_vetting(account) if is_worker else None,
-            "Balance": f"{account.balance:,} after round {account.last_round}",
-            "Pending": f"{account.pending:,}" + (", awaiting audits" if account.pending else ""),
-            "Vested": f"{account.vested:,}, of which settlements have paid {account.paid:,}",
-            "Forfeited": f"{account.forfeited:,}",
-            "Deferred": f"{account.deferred:,}, paid if its audits pass"
+            "Balance": f"{format_amount(account.balance, unit)} after round {account.last_round}",
+            "Pending": format_amount(account.pending, unit)
+            + (", awaiting audits" if account.pending else ""),
+            "Vested": f"{format_amount(account.vested, unit)}, of which settlements have paid "
+            f"{account.paid:,}",
+            "Forfeited": format_amount(account.forfeited, unit),
+            "Deferred": f"{format_amount(account.deferred, unit)}, paid if its audits pass"
             if account.deferred
             else None,
             "Payout address": account.payout_address.address if account.payout_address else "none",
             "Not paid": REFUSED_ADDRESS_WARNING if account.is_address_refused else None,
-            "Stake": account.stake and describe_stake(account.stake, minimum_stake),
+            "Stake": account.stake and describe_stake(account.stake, unit, minimum_stake),
         }
     )
 
@@ -92,7 +97,8 @@ def _print_worker_rounds(statement: "Statement[UpdateResult]") -> None:
         else (number, None, None, 0, None, _describe_absence(statement, number, "no commitment"))
         for number, result in rounds.items()
     ]
-    print_table(["Round", "Sequences", "Score (nats)", "Reward", "Deferred", "Outcome"], rows)
+    reward = format_heading("Reward", statement.account.reward_unit)
+    print_table(["Round", "Sequences", "Score (nats)", reward, "Deferred", "Outcome"], rows)
     reasons = {result.zero_reason for result in rounds.values() if result}
     for reason in sorted(filter(None, reasons)):
         typer.echo(f"{reason}: {explain_zero(reason)}")
@@ -149,7 +155,8 @@ def _print_validator_rounds(statement: "Statement[ValidatorResult]") -> None:
         else (number, None, None, None, 0, 0, _describe_absence(statement, number, "not drawn"))
         for number, result in statement.rounds.items()
     ]
-    print_table(["Round", "Reports", "Missed", "Disputes", "Reward", "Slashed", "Note"], rows)
+    reward = format_heading("Reward", statement.account.reward_unit)
+    print_table(["Round", "Reports", "Missed", "Disputes", reward, "Slashed", "Note"], rows)
 
 
 def _build_statement_command(

@@ -161,13 +161,14 @@ def _build_config(
 
 
 def _describe_pay(parameters: "Parameters") -> dict[str, str]:
+    from hearthline.protocol.amounts import format_amount
     from hearthline.protocol.scoring.rewards import compute_reward_pools
 
     count, budget = parameters.full_reward_worker_count, parameters.total_budget
     worker_reward, validator_reward = compute_reward_pools(parameters, parameters.round_reward)
     return {
         "Pay": (
-            f"up to {parameters.round_reward:,} per round; "
+            f"up to {format_amount(parameters.round_reward, parameters.reward_unit)} per round; "
             f"total_budget is {f'{budget:,}' if budget else 'unlimited'}"
         ),
         "Workers' share": (

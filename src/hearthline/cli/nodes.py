@@ -137,6 +137,10 @@ def start_worker(
             help="Workers to run, with keys in DIRECTORY, DIRECTORY-2 and so on.",
         ),
     ] = 1,
+    max_mbit: Annotated[
+        float | None,
+        typer.Option(min=0.001, max=1e6, help="Most Mbit/s to upload, for all processes together."),
+    ] = None,
     is_check: Annotated[
         bool,
         typer.Option(
@@ -155,6 +159,7 @@ def start_worker(
     directory = directory or get_default_directory("worker")
     if process_count > 1:
         threads = threads or max(1, _count_cores() // process_count)
+        max_mbit = max_mbit and max_mbit / process_count
     if process_count > 1 and not is_check:
         options = {
             "--cache-directory": cache_directory,
@@ -163,6 +168,7 @@ def start_worker(
             "--pool-id": pool_id,
             "--rounds": rounds,
             "--payout-address": payout_address,
+            "--max-mbit": max_mbit,
         }
         arguments = [f"{name}={value}" for name, value in options.items() if value is not None]
         arguments = [url, *arguments, *["--json"] * as_json]
@@ -183,7 +189,7 @@ def start_worker(
         if threads:
             set_thread_count(threads)
         check = assess_machine(
-            urls, cache_directory=cache_directory, pool_id=pool_id, device=device
+            urls, cache_directory=cache_directory, pool_id=pool_id, device=device, max_mbit=max_mbit
         )
         if (result := run_until_signal(check)) is None:
             raise typer.Exit(ExitCode.INTERRUPTED)
@@ -200,6 +206,7 @@ def start_worker(
             device=device,
             thread_count=threads,
             listen=listen,
+            max_mbit=max_mbit,
             round_count=rounds,
             payout_address=payout_address and payout_address.strip(),
             stop_request=stop_request,

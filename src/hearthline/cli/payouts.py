@@ -16,13 +16,16 @@ from hearthline.cli.options import (
     get_default_directory,
 )
 from hearthline.cli.output import print_fields, print_json, print_table
+from hearthline.protocol.amounts import format_amount, format_heading
 from hearthline.protocol.errors import HearthlineError
 from hearthline.timing import BULK_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 if TYPE_CHECKING:
+    from hearthline.client.coordinator import CoordinatorClient
     from hearthline.operations.connection import PoolClients
     from hearthline.operations.settlement import SettleResult
     from hearthline.pool.directory import PoolDirectory
+    from hearthline.protocol.ledger.accounts import Balance
     from hearthline.protocol.ledger.settlements import Settlement, SettlementHistory
 
 _EXPORTS_DIRECTORY = "exported-ranges"
@@ -32,7 +35,11 @@ def show_balances(
     url: UrlArgument, timeout_s: TimeoutOption = REQUEST_TIMEOUT_S, as_json: JsonOption = False
 ) -> None:
     """List every key's pending, vested, forfeited and paid rewards."""
-    balances = query_pool(url, timeout_s, lambda client: client.get_balances())
+
+    async def fetch_balances(client: "CoordinatorClient") -> "tuple[list[Balance], str]":
+        return await client.get_balances(), (await client.get_parameters()).reward_unit
+
+    balances, unit = query_pool(url, timeout_s, fetch_balances)
     if as_json:
         print_json(balances)
         return
@@ -41,7 +48,7 @@ def show_balances(
         for row in sorted(balances, key=lambda row: -row.balance)
     ]
     totals = [sum(row[1:][column] for row in rows) for column in range(5)]
-    headings = ["Key", "Balance", "Pending", "Vested", "Forfeited", "Paid"]
+    headings = ["Key", format_heading("Balance", unit), "Pending", "Vested", "Forfeited", "Paid"]
     lines = [
         [str(key), *map("{:,}".format, amounts)] for key, *amounts in (*rows, ("Total", *totals))
     ]
@@ -145,24 +152,26 @@ def _print_settle_result(as_json: bool, result: "SettleResult", transfer_id: str
 def _describe_payments(settlement: "Settlement") -> str:
     missing_count = sum(payment.address is None for payment in settlement.payments)
     missing = f" ({missing_count:,} without an address)" if settlement.format_version == 1 else ""
-    return (
-        f"{settlement.payment_count:,} payments{missing}, "
-        f"total {settlement.total_amount:,}, root {settlement.root}"
-    )
+    total = format_amount(settlement.total_amount, getattr(settlement, "reward_unit", "") or "")
+    return f"{settlement.payment_count:,} payments{missing}, total {total}, root {settlement.root}"
 
 
 def _print_unpaid_amounts(history: "SettlementHistory") -> None:
+    payable, carried, refused, pending, forfeited = (
+        format_amount(getattr(history, f"{name}_amount"), history.reward_unit)
+        for name in ("payable", "carried", "refused", "pending", "forfeited")
+    )
     print_fields(
         {
-            "Payable": f"{history.payable_amount:,} vested by round {history.last_round}",
-            "Carried forward": f"{history.carried_amount:,} vested, without a valid payout address",
+            "Payable": f"{payable} vested by round {history.last_round}",
+            "Carried forward": f"{carried} vested, without a valid payout address",
             "Refused addresses": (
-                f"{history.refused_amount:,} of that: they do not match payout_address_pattern"
+                f"{refused} of that: they do not match payout_address_pattern"
                 if history.refused_amount
                 else None
             ),
-            "Pending": f"{history.pending_amount:,} awaiting audits",
-            "Forfeited": f"{history.forfeited_amount:,} after failed audits",
+            "Pending": f"{pending} awaiting audits",
+            "Forfeited": f"{forfeited} after failed audits",
         }
     )
 
@@ -172,7 +181,8 @@ def _print_history(history: "SettlementHistory") -> None:
         (item.number, item.last_round, item.payment_count, item.total_amount, item.root)
         for item in history.settlements
     ]
-    print_table(["Settlement", "Last round", "Payments", "Total", "Root"], rows)
+    total = format_heading("Total", history.reward_unit)
+    print_table(["Settlement", "Last round", "Payments", total, "Root"], rows)
     _print_unpaid_amounts(history)
 
 

@@ -10,6 +10,7 @@ from rich.filesize import decimal
 
 from hearthline.cli.options import JsonOption
 from hearthline.cli.output import print_fields, print_json, print_note, print_table
+from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:
@@ -242,11 +243,12 @@ def _print_details(plan: "Plan", parameters: "Parameters", expected_worker_count
                 f"{plan.wrong_score_probability_per_round:.2g} per round"
             ),
             "Pay per worker": (
-                f"{plan.reward_per_worker:,} per round, of round_reward {parameters.round_reward:,}"
+                f"{format_amount(plan.reward_per_worker, parameters.reward_unit)} per round, "
+                f"of round_reward {parameters.round_reward:,}"
             ),
             "Pay per validator": (
-                f"up to {plan.max_reward_per_validator:,} per round, "
-                f"with validator_percent {plan.validator_percent}, which `init` fits to "
+                f"up to {format_amount(plan.max_reward_per_validator, parameters.reward_unit)} "
+                f"per round, with validator_percent {plan.validator_percent}, which `init` fits to "
                 f"{expected_worker_count:,} workers, or to --set max_workers=N"
             ),
             "A newcomer's pay vests": f"after about {format_rounds(plan.newcomer_vesting_rounds)}",

@@ -15,6 +15,7 @@ from hearthline.protocol.errors import HearthlineError
 if TYPE_CHECKING:
     from hearthline.operations.administration import Change
     from hearthline.operations.connection import PoolClients
+    from hearthline.protocol.parameters import Parameters
     from hearthline.protocol.records import Stake
 
 
@@ -174,19 +175,27 @@ def set_parameters(
     print_changes(changes, as_json)
 
 
+def _fetch_unit(pool_path: Path) -> str:
+    parameters = run_as_operator(pool_path, lambda clients, _: clients.coordinator.get_parameters())
+    return parameters.reward_unit
+
+
 @app.command("validators")
 def list_validators(pool_path: PoolArgument, as_json: JsonOption = False) -> None:
     """List every validator's stake."""
 
-    async def fetch_stakes(connection: "PoolClients", _: object) -> "tuple[dict[str, Stake], int]":
+    async def fetch_stakes(
+        connection: "PoolClients", _: object
+    ) -> "tuple[dict[str, Stake], Parameters]":
         client = connection.coordinator
-        return await client.get_stakes(), (await client.get_parameters()).minimum_stake
+        return await client.get_stakes(), await client.get_parameters()
 
-    stakes, minimum_stake = run_as_operator(pool_path, fetch_stakes)
+    stakes, parameters = run_as_operator(pool_path, fetch_stakes)
     if as_json:
         print_json(stakes)
     else:
-        descriptions = {key: describe_stake(stake, minimum_stake) for key, stake in stakes.items()}
+        details = (parameters.reward_unit, parameters.minimum_stake)
+        descriptions = {key: describe_stake(stake, *details) for key, stake in stakes.items()}
         print_fields({"Key": "Stake"} | descriptions)
 
 
@@ -209,7 +218,7 @@ def register_deposit(
     deposit = change_config(
         pool_path, lambda connection, _: register_validator(connection, key, amount, deposit_id)
     )
-    text = f"Stake: {describe_stake(deposit.stake)}"
+    text = f"Stake: {describe_stake(deposit.stake, _fetch_unit(pool_path))}"
     if not deposit.is_new:
         text += "\nThis deposit was already recorded. A further one needs a new --deposit-id."
     if deposit.advised_quorum_size:
@@ -224,7 +233,7 @@ def retire_stake(pool_path: PoolArgument, key: KeyArgument, as_json: JsonOption 
 
     key = parse_digest(key, "KEY")
     stake = run_as_operator(pool_path, lambda connection, _: retire_validator(connection, key))
-    print_result(stake, f"Stake: {describe_stake(stake)}", as_json)
+    print_result(stake, f"Stake: {describe_stake(stake, _fetch_unit(pool_path))}", as_json)
 
 
 @app.command("confirm-stakes")
@@ -241,7 +250,8 @@ def confirm_restored_stakes(
 
     keys = [parse_digest(key, "KEY") for key in keys]
     stakes = run_as_operator(pool_path, lambda connection, _: confirm_stakes(connection, keys))
-    lines = (f"{key}: {describe_stake(stake)}" for key, stake in stakes.items())
+    unit = _fetch_unit(pool_path)
+    lines = (f"{key}: {describe_stake(stake, unit)}" for key, stake in stakes.items())
     print_result(stakes, "\n".join(lines), as_json)
 
 

@@ -5,12 +5,14 @@ from typing import TYPE_CHECKING, NamedTuple
 from hearthline.cli.connections import query_pool
 from hearthline.cli.options import JsonOption, TimeoutOption, UrlArgument
 from hearthline.cli.output import print_fields, print_json, print_note
+from hearthline.protocol.amounts import format_amount
 from hearthline.timing import REQUEST_TIMEOUT_S
 
 if TYPE_CHECKING:
     from hearthline.client.coordinator import CoordinatorClient
     from hearthline.client.wire import Evaluation
     from hearthline.protocol.genesis import Job
+    from hearthline.protocol.parameters import Parameters
     from hearthline.protocol.records import Extension, PoolInfo, RoundHeader, RoundOpening, Status
 
 _EVALUATION_ROUND_COUNT = 10
@@ -116,17 +118,21 @@ def _describe_job_loss(state: "_State") -> str:
     return describe_evaluation(evaluation, headers)
 
 
-def _describe_spending(status: "Status", total_budget: int) -> str:
-    budget = f" of {total_budget:,}" if total_budget else " (no total_budget)"
-    return f"{status.spent_amount:,}{budget}; {status.pending_amount:,} of it awaits audits"
+def _describe_spending(status: "Status", parameters: "Parameters") -> str:
+    spent, budget = (
+        format_amount(status.spent_amount, parameters.reward_unit),
+        parameters.total_budget,
+    )
+    limit = f"of {budget:,}" if budget else "(no total_budget)"
+    return f"{spent} {limit}; {status.pending_amount:,} of it awaits audits"
 
 
-def _describe_deferred_pay(status: "Status", header: "RoundHeader | None") -> str | None:
+def _describe_deferred_pay(status: "Status", header: "RoundHeader | None", unit: str) -> str | None:
     released_amount = header.released_amount if header else 0
     if not (status.deferred_amount or released_amount):
         return None
     return (
-        f"{status.deferred_amount:,} is paid if its audits pass; "
+        f"{format_amount(status.deferred_amount, unit)} is paid if its audits pass; "
         f"the last round released {released_amount:,}"
     )
 
@@ -149,7 +155,7 @@ class _State(NamedTuple):
     opening: "RoundOpening | None"  # of the latest round, unless that has protocol version 1
     health: dict[str, str]
     storage_health: dict[str, str]  # as seen from this machine, by node name
-    total_budget: int
+    parameters: "Parameters"
     warnings: list[str]
     evaluation: "Evaluation"
     notes: list[str]
@@ -203,7 +209,7 @@ async def _fetch_state(client: "CoordinatorClient") -> _State:
         opening if opening and opening.protocol_version > 1 else None,
         {url: health[url] for url in pool.coordinator_urls},
         {node.name: health[node.url] for node in pool.storage_nodes},
-        (await client.get_parameters()).total_budget,
+        await client.get_parameters(),
         errors + (await _check_shards(client, headers[-1]) if headers else []),
         await client.get_evaluation(),
         [alert["message"] for alert in alerts if alert["severity"] == "info"],
@@ -220,7 +226,7 @@ def show_status(
     from hearthline.protocol.scoring.rules import list_scoring_warnings
 
     state = query_pool(url, timeout_s, _fetch_state)
-    pool, status, headers, opening, health, storage_health, total_budget, warnings, *_ = state
+    pool, status, headers, opening, health, storage_health, parameters, warnings, *_ = state
     header = headers[-1] if headers else None
     job, opening = (
         state.job,
@@ -238,7 +244,8 @@ def show_status(
                 "evaluation": state.evaluation,
                 "coordinators": health,
                 "storage": storage_health,
-                "total_budget": total_budget,
+                "total_budget": parameters.total_budget,
+                "reward_unit": parameters.reward_unit,
                 "last_half_percent": opening and opening.schedule.last_half_percent,
                 "warnings": warnings,
                 "notes": state.notes,
@@ -261,8 +268,8 @@ def show_status(
             "Fallback": _describe_fallback(opening, status),
             "Last final": header and _describe_header(header),
             "Evaluation loss": _describe_job_loss(state),
-            "Spent": _describe_spending(status, total_budget) if pool.replay_test else None,
-            "Deferred": _describe_deferred_pay(status, header),
+            "Spent": _describe_spending(status, parameters) if pool.replay_test else None,
+            "Deferred": _describe_deferred_pay(status, header, parameters.reward_unit),
             "Lost in restores": ", ".join(f"rounds {a}-{b}" for a, b in status.lost_rounds) or None,
             "Held-out data": f"{status.remaining_round_count:,} rounds left",
             "Storage nodes": f"{node_count - len(down_nodes)} of {node_count} up",

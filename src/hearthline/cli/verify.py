@@ -7,6 +7,7 @@ import typer
 from hearthline.cli.connections import run_connected
 from hearthline.cli.options import JsonOption, PoolIdOption, TimeoutOption, UrlArgument
 from hearthline.cli.output import ExitCode, escape_text, print_json
+from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.errors import HearthlineError
 from hearthline.timing import BULK_TIMEOUT_S
 
@@ -39,13 +40,13 @@ def verify_pool(
             raise HearthlineError("the pool has no final round yet")
         if (first_round or 0) > last_round:
             raise HearthlineError(f"--first-round {first_round} is after round {last_round}")
-        results = []
+        results, unit = [], (await connection.coordinator.get_parameters()).reward_unit
         async for result in RoundVerifier(*connection).verify_range(
             first_round or last_round, last_round, checks_model=not records_only
         ):
             results.append(result)
             if not as_json:
-                _print_result(result)
+                _print_result(result, unit)
         return results
 
     results = run_connected(url, pool_id, timeout_s, collect_results)
@@ -55,7 +56,7 @@ def verify_pool(
         raise typer.Exit(ExitCode.CHECK_FAILED)
 
 
-def _print_result(result: "VerificationResult") -> None:
+def _print_result(result: "VerificationResult", unit: str) -> None:
     if result.problems:
         outcome = "\n  ".join(["FAILED", *map(escape_text, result.problems)])
     elif result.abandon_reason is not None:
@@ -72,7 +73,8 @@ def _print_result(result: "VerificationResult") -> None:
         others += f", {result.released_amount:,} released" if result.released_amount else ""
         others += f", {result.deferred_amount:,} deferred" if result.deferred_amount else ""
         typer.echo(
-            f"  {result.awarded_amount:,} awarded, {result.vested_amount:,} vested "
+            f"  {format_amount(result.awarded_amount, unit)} awarded, "
+            f"{result.vested_amount:,} vested "
             f"({result.passed_audit_count:,} audits passed), {result.forfeited_amount:,} forfeited "
             f"({result.failed_audit_count:,} failed){others}{pending}"
         )

@@ -3,6 +3,7 @@
 from typing import TYPE_CHECKING
 
 from hearthline.cli.output import print_fields
+from hearthline.protocol.amounts import format_amount
 
 if TYPE_CHECKING:
     from hearthline.worker.check import MachineCheck
@@ -29,6 +30,8 @@ def print_machine_check(result: "MachineCheck") -> None:
     used = f"{result.memory_size / 1e9:.2f} GB used of " if result.memory_size else ""
     rate, required_rate = result.uplink_bytes_per_s, result.required_uplink_bytes_per_s
     uplink = "not measured" if rate is None else f"about {rate * 8 / 1e6:.3g} Mbit/s"
+    if result.max_bytes_per_s:
+        uplink += f" under --max-mbit {result.max_bytes_per_s * 8 / 1e6:g} for each process"
     print_fields(
         {
             "Pool": result.pool_id,
@@ -39,7 +42,8 @@ def print_machine_check(result: "MachineCheck") -> None:
             "Memory": f"{used}{result.available_memory_size / 1e9:.1f} GB available",
             "Uplink": f"{uplink}; an update needs {required_rate * 8 / 1e6:.3g} Mbit/s",
             "Pay": (
-                f"about {result.reward_per_hour:,} per hour, from {result.full_reward:,} for a "
+                f"about {format_amount(result.reward_per_hour, result.reward_unit)} per hour, "
+                f"from {result.full_reward:,} for a "
                 f"whole shard and rounds of {result.round_s:,.0f} s"
             ),
             "Vests": _describe_vesting(result),

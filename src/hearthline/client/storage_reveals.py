@@ -22,7 +22,7 @@ from hearthline.client.failover import (
     cancel_task,
 )
 from hearthline.client.retries import compute_backoff_s
-from hearthline.client.storage_transport import MESSAGE_HEADER, StorageTransport, split_buffer
+from hearthline.client.storage_transport import MESSAGE_HEADER, StorageTransport
 from hearthline.client.timing import (
     MAX_BACKLOG_MS,
     MAX_DUPLICATE_BACKLOG_MS,
@@ -341,7 +341,7 @@ class RevealUpload:
     async def _put_data(self, transfer: _Transfer, offset: int, query: str) -> Signed[Receipt]:
         async def generate_body() -> AsyncIterator[Buffer]:
             transfer.sent_size = offset
-            async for chunk in split_buffer(self._data[offset:]):
+            async for chunk in self._transport.split_upload(self._data[offset:]):
                 transfer.sent_size += len(chunk)
                 yield chunk
             self._record_event(transfer.name, "sent")

@@ -20,6 +20,7 @@ from hearthline.client.failover import NodeHealth, NodeRequest
 from hearthline.client.retries import SYSTEM_RANDOM
 from hearthline.client.routes import RoutedRequest, RouteTable
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
+from hearthline.client.upload_limiter import UploadLimiter
 from hearthline.client.wire import RELAY_PATH
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest, Signed
@@ -55,6 +56,7 @@ class StorageTransport:
         self.site: str | None = None  # the nearest one, once it is known
         self.warm_names: set[str] = set()  # to which connections are past TCP's slow start
         self.read_slots: dict[str, asyncio.Semaphore] = {}  # one per warmed connection to a node
+        self.upload_limiter: UploadLimiter | None = None  # of reveals and uplink probes
         self._session = session
         self._owns_session = session is None
         self.round_number = 0  # of the latest status
@@ -103,6 +105,10 @@ class StorageTransport:
         SYSTEM_RANDOM.shuffle(names)
         names.sort(key=lambda name: (sites.get(name, "") != self.site, name not in self.warm_names))
         return self.health.sort_nodes(names)
+
+    def split_upload(self, data: Buffer) -> AsyncGenerator[Buffer, None]:
+        """Yield the chunks of `data`, as fast as `upload_limiter` allows."""
+        return self.upload_limiter.pace_buffer(data) if self.upload_limiter else split_buffer(data)
 
     async def send_request(
         self, name: str, method: str, path: str, result_type: type[ResultT], **options: Any

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import io
 import os
 import time
 
@@ -51,5 +50,6 @@ async def _measure_node(storage: StorageTransport, name: str, sufficient_rate: f
 
 
 async def _send_probe(storage: StorageTransport, name: str, size: int) -> None:
-    body = io.BytesIO(os.urandom(size))  # incompressible, like an update
-    await storage.send_request(name, "PUT", PROBE_PATH, type(None), data=body)
+    body = storage.split_upload(os.urandom(size))  # incompressible, like an update
+    headers = {"Content-Length": str(size)}
+    await storage.send_request(name, "PUT", PROBE_PATH, type(None), headers=headers, data=body)

@@ -51,6 +51,7 @@ class PoolTotals(msgspec.Struct, frozen=True):
     address_change_count: int
     total_budget: int  # 0 is unlimited
     validator_count: int  # of the next round
+    reward_unit: str
 
 
 class _TransfersQuery(RoundQuery):
@@ -75,7 +76,11 @@ async def get_totals(coordinator: Coordinator) -> Raw:
             lambda connection: connection.execute(_SELECT_TOTALS).fetchone(), is_bulk=True
         )
         pool = coordinator.replica.machine.pool
-        row += (pool.parameters.total_budget, len(pool.get_active_validators()))
+        row += (
+            pool.parameters.total_budget,
+            len(pool.get_active_validators()),
+            pool.parameters.reward_unit,
+        )
         return Raw(msgspec.json.encode(PoolTotals(*row)))
 
     cache_key = ("totals", int(time.monotonic()))

@@ -134,6 +134,7 @@ async def get_settlement_history(coordinator: Coordinator) -> SettlementHistory:
         payable_amount=history.payable_amount - refused_amount,
         carried_amount=history.carried_amount + refused_amount,
         refused_amount=refused_amount,
+        reward_unit=replica.machine.pool.parameters.reward_unit,
     )
 
 

@@ -118,6 +118,7 @@ def close_settlement(
     entry: RecordSettlement,
     restored_refunds: Iterable[tuple[int, PublicKey, int]],
     pool_id: Digest,
+    reward_unit: str,
     sign_summary: Callable[[SettlementSummary], Signature],
 ) -> None:
     """Compute and store the settlement of `entry` from the ledger as it is now."""
@@ -137,8 +138,9 @@ def close_settlement(
     carried_amount = sum(amount for _, _, amount in rows) - settlement.total_amount
     fields = msgspec.structs.asdict(settlement)
     del fields["format_version"]
+    unit = reward_unit or msgspec.UNSET
     signature = sign_summary(
-        summarize_settlement(settlement, entry.number, carried_amount, is_paid)
+        summarize_settlement(settlement, entry.number, carried_amount, is_paid, unit)
     )
     recorded = RecordedSettlement(
         **fields,
@@ -146,6 +148,7 @@ def close_settlement(
         carried_amount=carried_amount,
         is_paid=is_paid,
         signature=signature,
+        reward_unit=unit,
     )
     insert_settlement(connection, recorded)
 

@@ -354,6 +354,7 @@ class Replica:
                 entry=entry,
                 restored_refunds=refunds,
                 pool_id=pool_id,
+                reward_unit=self.machine.pool.parameters.reward_unit,
                 sign_summary=sign_summary,
             )
         )

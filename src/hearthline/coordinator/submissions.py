@@ -157,7 +157,8 @@ class SubmissionHandler:
             stake = pool.stakes.get(key)
             account = await self._replica.database.run_query(ledger_tables.read_account, key, stake)
             if self._replica.machine.pool.final_round_number == number:
-                return replace(account, deferred=deferred, is_vetted=is_vetted)
+                unit = pool.parameters.reward_unit
+                return replace(account, deferred=deferred, is_vetted=is_vetted, reward_unit=unit)
 
     def _get_deferred_amount(self, key: PublicKey) -> int:
         pool = self._replica.machine.pool

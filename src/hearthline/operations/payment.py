@@ -13,6 +13,7 @@ from hearthline.operations.user_commands import run_user_command
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
 from hearthline.pool.settlement_files import get_settlement_path
+from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import RecordedSettlement
@@ -75,6 +76,7 @@ def pay_settlement(
         "json_file": json_path,
         "settlement": settlement.number,
         "total_amount": settlement.total_amount,
+        "reward_unit": settlement.reward_unit or "",
         "root": settlement.root,
     }
     try:
@@ -93,8 +95,9 @@ def _name_attempt(settlement: RecordedSettlement, record: _TransferRecord) -> st
 def _build_unknown_error(
     cause: str, settlement: RecordedSettlement, record: _TransferRecord
 ) -> HearthlineError:
+    total = format_amount(settlement.total_amount, settlement.reward_unit or "")
     return HearthlineError(
-        f"settlement {settlement.number} (total {settlement.total_amount:,}, root "
+        f"settlement {settlement.number} (total {total}, root "
         f"{settlement.root}) may have been paid: {cause}. Once no payment command runs, look it "
         "up. If it is paid, or after you have paid the rest, run `settle --transfer-id ID`; if "
         f"nothing is paid, add `--retry {_name_attempt(settlement, record)}` to `settle --exec`"

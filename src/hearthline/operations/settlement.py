@@ -216,7 +216,9 @@ def format_settlement_csv(settlement: Settlement) -> str:
     """Return one row per payment. Each row holds everything that its proof needs."""
     output = io.StringIO()
     writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
-    columns = _SHARED_COLUMNS + (("number",) if isinstance(settlement, RecordedSettlement) else ())
+    columns = list(_SHARED_COLUMNS)
+    if isinstance(settlement, RecordedSettlement):
+        columns += ["number", "reward_unit"] if settlement.reward_unit else ["number"]
     writer.writerow(["key", "address", "amount", "index", "proof", *columns])
     shared = [getattr(settlement, name) for name in columns]
     for payment in settlement.payments:

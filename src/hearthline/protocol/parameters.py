@@ -166,6 +166,14 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
     round_reward: Annotated[int, describe_setting("Reward units per round, at most.", 0)] = (
         1_000_000_000
     )
+    reward_unit: Annotated[
+        str,
+        Meta(
+            description="Name of the unit of all amounts and stakes, such as micro-USD; a label.",
+            pattern="^([A-Za-z][A-Za-z0-9 ._/-]*[A-Za-z0-9])?$(?!\\n)",
+            max_length=32,
+        ),
+    ] = ""
     full_reward_worker_count: Annotated[
         int,
         describe_setting(

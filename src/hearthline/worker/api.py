@@ -49,7 +49,7 @@ if TYPE_CHECKING:
 __all__ = ["JobChangedError", "RoundOutcome", "TrainingRound", "Worker", "join_pool"]
 
 _NO_SLOT_CODES = (ErrorCode.POOL_FULL, ErrorCode.POOL_STOPPED, ErrorCode.COMMIT_LATE)
-_SLOW_UPLINK_REASON = "the uplink is too slow"
+_SLOW_UPLINK_REASON = "the uplink is too slow, or --max-mbit too low"
 
 _Delivery = asyncio.Task[tuple[RoundOutcome, WorkerStatement | None]]
 
@@ -352,16 +352,18 @@ async def join_pool(
     cache_directory: Path | None = None,
     pool_id: Digest | None = None,
     device: str = "cpu",
+    max_mbit: float | None = None,
 ) -> AsyncIterator[Worker]:
     """Join the pool at `urls` with the key in `directory`, which is created on first use.
 
     The base model is downloaded into `cache_directory` and checked against the digests in its
     job. With `pool_id`, any other pool is refused. The library's passes run on `device`.
+    `max_mbit` limits the uploads of updates.
     """
     state = WorkerDirectory(Path(directory))
     with lock_directory(state.path):
         remove_temporary_files(state.path)
-        async with connect_pool(urls, pool_id) as connection, AsyncExitStack() as stack:
+        async with connect_pool(urls, pool_id, max_mbit) as connection, AsyncExitStack() as stack:
             pool, coordinator, home = connection.pool, connection.coordinator, connection.home
             pin_pool_id(state.path, pool.pool_id)
             _logger.info("joined pool %s", pool.pool_id)

@@ -24,7 +24,7 @@ from hearthline.protocol.scoring.rewards import PARTIAL_SHARD_PERCENT, compute_r
 from hearthline.protocol.training.procedure import ScheduleState
 from hearthline.protocol.training.schedule import compute_procedure
 from hearthline.worker.connection import connect_pool
-from hearthline.worker.explanations import compute_upload_time_s
+from hearthline.worker.explanations import compute_upload_time_s, describe_upload_limit
 from hearthline.worker.jobs import WorkerJob
 from hearthline.worker.timing import compute_commit_margin_s
 
@@ -47,7 +47,9 @@ class MachineCheck(msgspec.Struct, kw_only=True):
     available_memory_size: int
     required_uplink_bytes_per_s: float
     uplink_bytes_per_s: float | None = None  # a lower bound once it suffices
+    max_bytes_per_s: float | None = None  # from `max_mbit`
     round_s: float
+    reward_unit: str
     full_reward: int  # of a typical whole shard
     reward_per_hour: int = 0
     vesting_round_count: int  # after the update's own round
@@ -80,9 +82,10 @@ async def assess_machine(
     cache_directory: Path | None = None,
     pool_id: Digest | None = None,
     device: str = "cpu",
+    max_mbit: float | None = None,
 ) -> MachineCheck:
     """Download the current job's base model, and run the checks of a joining worker."""
-    async with connect_pool(urls, pool_id) as connection:
+    async with connect_pool(urls, pool_id, max_mbit) as connection:
         coordinator, home = connection.coordinator, connection.home
         status, parameters = await home.get_status(), await coordinator.get_parameters()
         named_job = await coordinator.get_named_job(status, connection.pool.first_job)
@@ -106,6 +109,7 @@ async def assess_machine(
             available_memory_size=psutil.virtual_memory().available,
             required_uplink_bytes_per_s=update_size / compute_upload_time_s(parameters),
             round_s=max(1, round_ms) / 1000,
+            reward_unit=parameters.reward_unit,
             full_reward=estimate_full_reward(parameters, headers),
             vesting_round_count=estimate_vesting_rounds(
                 parameters,
@@ -114,8 +118,11 @@ async def assess_machine(
             ),
         )
         rate = await measure_uplink(home, 2 * result.required_uplink_bytes_per_s)
-        result.uplink_bytes_per_s = rate
-        if rate is not None and update_size > rate * parameters.reveal_window_ms / 1000:
+        result.max_bytes_per_s = max_rate = max_mbit and max_mbit * 1e6 / 8
+        result.uplink_bytes_per_s = rate and min(rate, max_rate or rate)
+        if max_rate and (problem := describe_upload_limit(update_size, parameters, max_rate)):
+            result.problems.append(problem)
+        elif rate is not None and update_size > rate * parameters.reveal_window_ms / 1000:
             result.problems.append("an update would miss the reveal deadline on this uplink")
         try:
             await _measure_training(job, parameters, coordinator, result)

@@ -1,5 +1,6 @@
 """A worker's verified connection to a pool's coordinators and storage nodes."""
 
+import math
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass
@@ -12,6 +13,7 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
+from hearthline.client.upload_limiter import UploadLimiter
 from hearthline.compat import views
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import HearthlineError
@@ -73,12 +75,16 @@ def check_statement(
 
 @asynccontextmanager
 async def connect_pool(
-    urls: str | Iterable[str], expected_pool_id: Digest | None = None
+    urls: str | Iterable[str], expected_pool_id: Digest | None = None, max_mbit: float | None = None
 ) -> AsyncIterator[PoolConnection]:
     """Connect to the pool at `urls`, waiting for as long as no coordinator answers."""
+    if max_mbit is not None and not 0 < max_mbit < math.inf:
+        raise HearthlineError(f"max_mbit is {max_mbit}, expected a positive number")
     async with create_session() as session:
         pool, known_urls = await wait_for_pool(urls, expected_pool_id)
         coordinator = CoordinatorClient(known_urls, session=session, pool=pool)
         home = HomeClient(pool, coordinator, session)
+        if max_mbit is not None:
+            home.storage.upload_limiter = UploadLimiter(max_mbit * 1e6 / 8)
         await home.choose_home()
         yield PoolConnection(pool, coordinator, home)

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import io
 import logging
 import time
 from collections.abc import Awaitable
@@ -125,8 +124,10 @@ class SubmissionSender:
             with contextlib.suppress(*REQUEST_ERRORS):
                 if (await self._coordinator.get_status()).is_overdue and await self._is_lost(blob):
                     name, path = self._home.list_nodes()[0].name, f"/v1/blobs/{blob.digest}?{query}"
+                    body = storage.split_upload(self._pending.data)
+                    headers = {"Content-Length": str(blob.size)}
                     await storage.send_request(
-                        name, "PUT", path, BlobRef, data=io.BytesIO(self._pending.data)
+                        name, "PUT", path, BlobRef, headers=headers, data=body
                     )
                     _logger.warning("round %d: restored the lost update", self._round_number)
 

@@ -7,6 +7,7 @@ from msgspec.structs import replace
 
 from hearthline.client.accounts import warn_about_missing_address
 from hearthline.client.coordinator import CoordinatorClient
+from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.records import Status, WorkerStatement
@@ -26,31 +27,31 @@ _logger = logging.getLogger(__name__)
 def describe_account(account: Account) -> str:
     """Return the totals of `account` for a log line."""
     return (
-        f"balance {account.balance:,} (pending {account.pending:,}, vested {account.vested:,}, "
+        f"balance {format_amount(account.balance, account.reward_unit)} "
+        f"(pending {account.pending:,}, vested {account.vested:,}, "
         f"forfeited {account.forfeited:,})"
         + (f", deferred {account.deferred:,}" if account.deferred else "")
     )
 
 
-def _describe_amount(transfer: Transfer) -> str:
+def _describe_amount(transfer: Transfer, unit: str) -> str:
     if transfer.refunded:
-        return f"refunded {transfer.refunded:,}"
+        return f"refunded {format_amount(transfer.refunded, unit)}"
     if transfer.released:
-        return (
-            f"released {transfer.released:,} of deferred pay, of which {transfer.vested:,} vested"
-        )
+        released = format_amount(transfer.released, unit)
+        return f"released {released} of deferred pay, of which {transfer.vested:,} vested"
     if transfer.reason is TransferReason.AUDIT_FAILED:
-        return f"forfeited {transfer.forfeited:,}"
-    return f"vested {transfer.vested:,}"
+        return f"forfeited {format_amount(transfer.forfeited, unit)}"
+    return f"vested {format_amount(transfer.vested, unit)}"
 
 
-def _log_transfers(round_number: int, transfers: Iterable[Transfer]) -> None:
+def _log_transfers(round_number: int, transfers: Iterable[Transfer], unit: str) -> None:
     for transfer in transfers:
         _logger.log(
             logging.ERROR if transfer.reason is TransferReason.AUDIT_FAILED else logging.INFO,
             "round %d: %s, because %s",
             round_number,
-            _describe_amount(transfer),
+            _describe_amount(transfer, unit),
             _CAUSES[transfer.reason] % transfer.audited_round,
             extra={
                 "round_number": round_number,
@@ -119,12 +120,14 @@ class EarningsTracker:
     async def follow_statement(self, round_number: int, statement: WorkerStatement) -> None:
         """Account for the final round `round_number`, and for any rounds missed before it."""
         await self.follow_status(statement.status)
+        if opening := statement.next_opening:  # the operator may have renamed the unit
+            self.account = replace(self.account, reward_unit=opening.parameters.reward_unit)
         account = self.account
         is_stale = round_number >= self._fetched_round + _DEFERRED_REFRESH_ROUND_COUNT
         if round_number > account.last_round + 1 or (account.deferred and is_stale):
             await self._fetch_account()
         elif round_number == account.last_round + 1:
-            _log_transfers(round_number, statement.transfers)
+            _log_transfers(round_number, statement.transfers, account.reward_unit)
             self.account = _add_statement(account, round_number, statement)
 
     async def _fetch_account(self) -> None:
@@ -137,4 +140,4 @@ class EarningsTracker:
         """Log the transfers that `account` has from `first_round` on."""
         for entry in reversed(self.account.entries):
             if entry.round_number >= first_round:
-                _log_transfers(entry.round_number, entry.transfers)
+                _log_transfers(entry.round_number, entry.transfers, self.account.reward_unit)

@@ -1,10 +1,13 @@
 """The rates and prices behind a reward."""
 
+from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, RoundOpening, UpdateResult
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from hearthline.protocol.scoring.rewards import compute_reward_pools
+
+RATE_TOLERANCE = 1.25  # an upload's rate may differ from the expected one by this factor
 
 
 def compute_upload_time_s(parameters: Parameters) -> float:
@@ -22,12 +25,27 @@ def describe_uplink(update_size: int, parameters: Parameters) -> str:
     )
 
 
+def describe_upload_limit(
+    update_size: int, parameters: Parameters, max_bytes_per_s: float
+) -> str | None:
+    """Return a sentence if an upload at `max_bytes_per_s` may end after the send-by time."""
+    duration_s, allowed_s = update_size / max_bytes_per_s, compute_upload_time_s(parameters)
+    if RATE_TOLERANCE * duration_s <= allowed_s:
+        return None
+    return (
+        f"--max-mbit allows this process {max_bytes_per_s * 8 / 1e6:g} Mbit/s, so an update takes "
+        f"{duration_s:.3g} s and may miss the send-by time after {allowed_s:g} s; allow it over "
+        f"{RATE_TOLERANCE * update_size * 8 / 1e6 / allowed_s:.3g} Mbit/s"
+    )
+
+
 def describe_reward(opening: RoundOpening, header: RoundHeader, result: UpdateResult) -> str:
     """Return the factors of a reward that change from round to round."""
     parameters, shard_size = opening.parameters, opening.procedure.shard_sequence_count
     full_reward, _ = compute_reward_pools(parameters, parameters.round_reward)
     count = parameters.full_reward_worker_count
-    price = f"about {full_reward // count:,}" if count else "a fixed price"
+    unit = parameters.reward_unit
+    price = f"about {format_amount(full_reward // count, unit)}" if count else "a fixed price"
     text = (
         f"This round paid {price} for its reference gain of "
         f"{opening.reference.gain / LOSS_SCALE:.6f} nats, which follows earlier rounds, and in "

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from pathlib import Path
 
 from msgspec.structs import asdict
@@ -50,7 +51,10 @@ class WorkerJob:
         self.spec = WorkerSpec(**asdict(job.model), learning_rate=parameters.training.learning_rate)
         self.assets = AssetCache(home.storage, job, cache_directory, home)
         self.models = ModelFollower(home, self.spec)
-        self.uplink = UplinkMonitor(home, self.spec)
+        limiter = home.storage.upload_limiter
+        self.uplink = UplinkMonitor(
+            home, self.spec, limiter.max_bytes_per_s if limiter else math.inf
+        )
         self.budget = TimeBudget()
         self.is_loaded = False
         self._options = (home, cache_directory, device)

@@ -6,6 +6,7 @@ from collections.abc import Callable
 
 from prometheus_client import Counter, Gauge
 
+from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.service import METRICS_REGISTRY, create_application
 from hearthline.timing import REPORT_INTERVAL_S
@@ -79,11 +80,12 @@ class WorkerMonitor:
         """Record what a submission earned, and the key's `account` after it."""
         self._gauges["last_reward"].set(outcome.reward)
         self._gauges["last_weight"].set(outcome.weight)
-        label, amount = "paid", f"{outcome.reward:,}"
+        label, amount = "paid", format_amount(outcome.reward, account.reward_unit)
         if outcome.zero_reason:
             label, amount = outcome.zero_reason, f"0 ({outcome.zero_reason})"
         elif outcome.deferral_reason:
-            label, amount = "deferred", f"{outcome.deferred_reward:,} as deferred pay"
+            deferred = format_amount(outcome.deferred_reward, account.reward_unit)
+            label, amount = "deferred", f"{deferred} as deferred pay"
         self._outcomes.labels(label).inc()
         _logger.log(
             logging.WARNING if outcome.zero_reason else logging.INFO,
@@ -95,6 +97,7 @@ class WorkerMonitor:
             extra={
                 "round_number": outcome.round_number,
                 "reward": outcome.reward,
+                "reward_unit": account.reward_unit,
                 "zero_reason": outcome.zero_reason,
                 "deferred_reward": outcome.deferred_reward,
                 "deferral_reason": outcome.deferral_reason,

@@ -31,6 +31,7 @@ async def run_worker(
     cache_directory: Path | None = None,
     pool_id: Digest | None = None,
     device: str = "cpu",
+    max_mbit: float | None = None,
     thread_count: int | None = None,
     listen: str | None = None,
     round_count: int | None = None,
@@ -55,7 +56,12 @@ async def run_worker(
                 set_thread_count(thread_count)
             worker = await stack.enter_async_context(
                 join_pool(
-                    urls, directory, cache_directory=cache_directory, pool_id=pool_id, device=device
+                    urls,
+                    directory,
+                    cache_directory=cache_directory,
+                    pool_id=pool_id,
+                    device=device,
+                    max_mbit=max_mbit,
                 )
             )
             monitor.track_earnings(lambda: worker.earnings)

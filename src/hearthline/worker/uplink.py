@@ -8,9 +8,12 @@ from hearthline.client.uplink import measure_uplink
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
-from hearthline.worker.explanations import compute_upload_time_s, describe_uplink
-
-_RATE_TOLERANCE = 1.25  # a measured rate may be wrong by this factor in either direction
+from hearthline.worker.explanations import (
+    RATE_TOLERANCE,
+    compute_upload_time_s,
+    describe_uplink,
+    describe_upload_limit,
+)
 
 _logger = logging.getLogger(__name__)
 
@@ -18,7 +21,10 @@ _logger = logging.getLogger(__name__)
 class UplinkMonitor:
     """Remembers a sufficient rate, and measures any other again before each round."""
 
-    def __init__(self, home: HomeClient, spec: ModelSpec) -> None:
+    def __init__(
+        self, home: HomeClient, spec: ModelSpec, max_bytes_per_s: float = math.inf
+    ) -> None:
+        self._max_bytes_per_s = max_bytes_per_s
         self._home = home
         self._spec = spec
         self._rate = 0.0
@@ -31,8 +37,15 @@ class UplinkMonitor:
     async def can_upload_update(self, parameters: Parameters) -> bool:
         """Return whether an update may meet the deadline; warn if it may miss the send-by time."""
         size = build_update_header(self._spec, parameters.training.shard_sequence_count)[1]
-        sufficient_rate = _RATE_TOLERANCE * size / compute_upload_time_s(parameters)
+        sufficient_rate = RATE_TOLERANCE * size / compute_upload_time_s(parameters)
         self.is_too_slow = False
+        if problem := describe_upload_limit(size, parameters, self._max_bytes_per_s):
+            self.is_too_slow = 1000 * size >= self._max_bytes_per_s * parameters.reveal_window_ms
+            result = "does not train for now" if self.is_too_slow else "may earn nothing"
+            _logger.warning("%s. Until then, this worker %s", problem, result)
+        if self.is_too_slow:
+            return False
+        sufficient_rate = min(sufficient_rate, self._max_bytes_per_s / RATE_TOLERANCE)
         if self._rate >= sufficient_rate:
             return True
         rate = await measure_uplink(self._home, sufficient_rate)
@@ -41,10 +54,10 @@ class UplinkMonitor:
             self._rate = math.inf
             return True
         self._rate = rate
-        can_upload = size <= _RATE_TOLERANCE * rate * parameters.reveal_window_ms / 1000
+        can_upload = size <= RATE_TOLERANCE * rate * parameters.reveal_window_ms / 1000
         self.is_too_slow = not can_upload
         if rate >= sufficient_rate:
-            level, result = logging.INFO, "is sufficient"
+            level, result = logging.INFO, "reaches --max-mbit" if problem else "is sufficient"
         elif can_upload:
             level, result = logging.WARNING, "is marginal, so updates may be late and earn nothing"
         else:

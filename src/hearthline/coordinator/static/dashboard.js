@@ -98,7 +98,8 @@ function renderStatus({ pool, jobs, status, totals, opening }) {
       `${cause === "replays" ? "The validators' replays" : "Outages"} extended the round by ${durationMs / 1000} s.`),
     ...status.lost_rounds.map(([first, last]) => `A restore skipped rounds ${first} to ${last}.`),
   ];
-  setContent("pool", `${model.name} · job ${status.job_number} · pool `, createDigest(pool.pool_id));
+  setContent("pool", `${model.name} · job ${status.job_number} · pool `, createDigest(pool.pool_id),
+    totals.reward_unit ? ` · amounts in ${totals.reward_unit}` : "");
   setContent("round", status.round_number ? `Round ${status.round_number}` : "No round yet");
   setContent("phases", ...PHASES.map((phase) => {
     const isCurrent = status.round_number > 0 && phase === status.phase;

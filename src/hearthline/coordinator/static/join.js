@@ -22,9 +22,10 @@ function describePay(parameters, headers) {
   const roundS = (parameters.commit_window_ms + parameters.reveal_window_ms) / 1000;
   const countPaid = (header) => header.paid_count ?? header.accepted_count;
   const header = headers.findLast(countPaid);
-  return `Workers share up to ${formatValue(budget)} per round, by how much each update lowers the loss. `
+  const unit = parameters.reward_unit && ` ${parameters.reward_unit}`;
+  return `Workers share up to ${formatValue(budget)}${unit} per round, by how much each update lowers the loss. `
     + `A round's windows last up to ${formatRounded(roundS)} s. `
-    + (header ? `Round ${header.round_number} paid ${formatValue(Math.floor(header.worker_reward / countPaid(header)))} per update.` : "");
+    + (header ? `Round ${header.round_number} paid ${formatValue(Math.floor(header.worker_reward / countPaid(header)))}${unit} per update.` : "");
 }
 
 function describeVesting(parameters, totals) {

@@ -37,6 +37,7 @@ class Account(msgspec.Struct, frozen=True, kw_only=True):
     is_address_refused: bool = False  # by the current `payout_address_pattern`, so it is not paid
     deferred: int = 0  # becomes a reward if its audit passes; not part of `balance`
     is_vetted: bool = False  # its updates can be merged without a replay
+    reward_unit: str = ""  # of all amounts
 
 
 class Balance(msgspec.Struct, frozen=True, gc=False):

@@ -58,6 +58,7 @@ class RecordedSettlement(Settlement, frozen=True, kw_only=True):
     carried_amount: int  # of keys without a valid address; a later settlement pays it
     is_paid: bool  # it only records what the operator had paid from exports of ranges
     signature: Signature  # of `summary`, by the pool key
+    reward_unit: str | msgspec.UnsetType = msgspec.UNSET  # if the pool had one at that time
 
     @property
     def covers_lost_exports(self) -> bool:
@@ -68,7 +69,9 @@ class RecordedSettlement(Settlement, frozen=True, kw_only=True):
     @property
     def summary(self) -> "SettlementSummary":
         """What the pool has signed."""
-        return summarize_settlement(self, self.number, self.carried_amount, self.is_paid)
+        return summarize_settlement(
+            self, self.number, self.carried_amount, self.is_paid, self.reward_unit
+        )
 
 
 class SettlementSummary(Signable, frozen=True):
@@ -83,6 +86,7 @@ class SettlementSummary(Signable, frozen=True):
     carried_amount: int
     is_paid: bool
     root: Digest
+    reward_unit: str | msgspec.UnsetType = msgspec.UNSET
 
 
 class SettlementHistory(msgspec.Struct, frozen=True):
@@ -96,6 +100,7 @@ class SettlementHistory(msgspec.Struct, frozen=True):
     pending_amount: int
     forfeited_amount: int
     refused_amount: int = 0  # the part of `carried_amount` whose addresses the pattern refuses
+    reward_unit: str = ""
 
 
 def build_settlement(
@@ -115,12 +120,18 @@ def build_settlement(
 
 
 def summarize_settlement(
-    settlement: Settlement, number: int, carried_amount: int, is_paid: bool
+    settlement: Settlement,
+    number: int,
+    carried_amount: int,
+    is_paid: bool,
+    reward_unit: str | msgspec.UnsetType = msgspec.UNSET,
 ) -> SettlementSummary:
     """Return what the pool signs when it records `settlement` as `number`."""
     rounds = (settlement.first_round, settlement.last_round)
     totals = (settlement.total_amount, settlement.payment_count)
-    return SettlementSummary(number, *rounds, *totals, carried_amount, is_paid, settlement.root)
+    return SettlementSummary(
+        number, *rounds, *totals, carried_amount, is_paid, settlement.root, reward_unit
+    )
 
 
 def is_settlement_authentic(
@@ -130,7 +141,12 @@ def is_settlement_authentic(
     expected = build_settlement(
         pool_id, settlement.first_round, settlement.last_round, settlement.rows
     )
-    details = (settlement.number, settlement.carried_amount, settlement.is_paid)
+    details = (
+        settlement.number,
+        settlement.carried_amount,
+        settlement.is_paid,
+        settlement.reward_unit,
+    )
     summary = settlement.summary
     return (
         (settlement.pool_id, settlement.payments) == (pool_id, expected.payments)
