@@ -131,7 +131,7 @@ def compare_loads(report, arguments):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("report", type=Path)
-    parser.add_argument("--update-mb", type=float, default=2.2, help="40 for large-updates.toml")
+    parser.add_argument("--update-mb", type=float, default=2.2, help="40 for real-size.toml")
     parser.add_argument("--link-mbit", type=int, default=2500, help="if the scenario has no limit")
     parser.add_argument("--evaluation-ms", type=int, default=1000, help="of a mean validator")
     arguments = parser.parse_args()

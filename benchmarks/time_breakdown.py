@@ -57,11 +57,14 @@ def summarize_samples(samples, start_s, end_s):
         return "no samples"
     cpu_percent = sum(sample.cpu_percent * sample.duration_ms for sample in selected) / duration_ms
     role_ms = sum((Counter(sample.role_cpu_ms) for sample in selected), Counter())
-    roles = ", ".join(f"{role} {ms / duration_ms:.2f}" for role, ms in role_ms.most_common(4))
+    roles = ", ".join(f"{role} {ms / duration_ms:.2f}" for role, ms in role_ms.most_common(6))
     sent_mb_s = sum(sample.sent_kib for sample in selected) * 1.024 / duration_ms
     disk_share = sum(sample.disk_busy_ms for sample in selected) / duration_ms
+    steal_percent = np.mean([sample.steal_percent for sample in selected])
     return (
-        f"CPU {cpu_percent:.0f}% (cores: {roles}), sent {sent_mb_s:.0f} MB/s, disk {disk_share:.0%}"
+        f"CPU {cpu_percent:.0f}% (steal {steal_percent:.0f}%; cores: {roles}), "
+        f"sent {sent_mb_s:.0f} MB/s, disk {disk_share:.0%}, "
+        f"least free memory {min(sample.available_mib for sample in selected)} MiB"
     )
 
 

@@ -1,7 +1,7 @@
 """Time one real validator's share of a round, behind a limited link with TLS. Run it as root.
 
 The feed is scripted, and one process stands in for all storage nodes, so the validator's link,
-processor and disk are the only limits. The defaults are those of large-updates.toml.
+processor and disk are the only limits.
 """
 
 import argparse

@@ -155,3 +155,19 @@ def test_fresh_honest_validators_are_paused_in_every_round(peak_load_plan, tmp_p
     assert len(first) == len(second) == 20 and first != second
     assert all(name.startswith("validator-") for name in first)
     assert {"reveal_deadline", "sealed", "scored"} <= {fault.anchor for fault in faults}
+
+
+def test_silent_crash_isolates_each_host_before_its_node_is_killed(tmp_path):
+    plan = build_plan(
+        coordinators=3,
+        crash_coordinators=1,
+        crash_storage_nodes=1,
+        crash_silently=True,
+        launcher="",
+    )
+    faults = build_fault_schedule(plan, build_host_config(plan, tmp_path, has_free_ports=False))
+    for target in ("leader+0", "storage-0"):
+        isolation, crash = (fault for fault in faults if fault.target == target)
+        assert (isolation.action, crash.action) == ("isolate", "kill")
+        assert isolation.offset_s == crash.offset_s == -2
+        assert isolation.delay_s < crash.delay_s < isolation.duration_s

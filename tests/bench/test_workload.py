@@ -12,10 +12,10 @@ from hearthline.bench.workers.behavior import DEFAULT_ATTACKER_MIX, assign_behav
 SCENARIO_DIRECTORY = Path(__file__).parents[2] / "benchmarks" / "scenarios"
 
 
-@pytest.mark.parametrize(("name", "machine_count"), [("tenth-storm", 24), ("storm", 206)])
-def test_no_generator_of_a_storm_fits_two_payloads_and_the_mix_is_kept(name, machine_count):
+@pytest.mark.parametrize("name", ["storm", "real-size", "many-workers"])
+def test_no_generator_of_a_storm_fits_two_payloads_and_the_mix_is_kept(name):
     scenario = read_scenario(SCENARIO_DIRECTORY / f"{name}.toml", {})
-    machines = assign_machines(scenario, list(map(str, range(machine_count))))
+    machines = assign_machines(scenario, list(map(str, range(105))))
     plan = RunPlan(run_id="", scenario=scenario, machines=machines)
     behaviors = workload.list_behaviors(scenario)
     fitting_counts = [

@@ -13,6 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from devtools.faults.dedicated import drop_packets
 from devtools.faults.disk import VirtualDisk
 from devtools.faults.namespaces import enter_namespace, isolate_thread
 from devtools.faults.network import CLIENTS, VirtualNetwork
@@ -48,6 +49,23 @@ def test_cut_link_drops_packets_in_one_direction(tmp_path):
                 assert first.recv(100) == b"reverse"
             first.sendto(b"healed", second.getsockname())
             assert second.recv(100) == b"healed"
+
+
+def test_isolated_machine_sends_no_reset(tmp_path):
+    with isolate_thread():
+        network = VirtualNetwork(tmp_path, ["peer"])
+        closed_address = (str(network.get_address(CLIENTS)), 1)
+
+        def connect_from_peer(timeout_s):
+            with network.get_namespace_path("peer").open() as namespace:
+                enter_namespace(namespace.fileno())
+            socket.create_connection(closed_address, timeout_s)
+
+        with ThreadPoolExecutor(1) as executor:
+            with drop_packets([str(network.get_address("peer"))]), pytest.raises(TimeoutError):
+                executor.submit(connect_from_peer, 0.5).result()
+            with pytest.raises(ConnectionRefusedError):
+                executor.submit(connect_from_peer, 60).result()
 
 
 def test_only_large_packets_are_dropped(tmp_path):

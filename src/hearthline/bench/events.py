@@ -234,6 +234,8 @@ class MachineSample(_Event, frozen=True):
     received_kib: int
     role_cpu_ms: dict[str, int]
     disk_busy_ms: int = 0  # of the busiest disk; only Linux and FreeBSD report it
+    steal_percent: int = 0  # the part of `cpu_percent` that a hypervisor withheld
+    available_mib: int = 0  # of memory
 
 
 class ServerSample(_Event, frozen=True):

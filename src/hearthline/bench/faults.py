@@ -6,6 +6,7 @@ from contextlib import suppress
 from pathlib import Path
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.bench.convergence import check_convergence
 from hearthline.bench.events import FaultInjected
@@ -14,7 +15,7 @@ from hearthline.bench.nodes import MachineNodes
 from hearthline.bench.plan import MachineContext, RunPlan
 from hearthline.bench.scenario import LEADER, Anchor, Fault
 from hearthline.bench.schedule import compute_last_send_margin_ms
-from hearthline.bench.timing import MAX_CLOCK_SKEW_MS, MAX_FAULT_OVERTIME_S
+from hearthline.bench.timing import ISOLATION_DELAY_S, MAX_CLOCK_SKEW_MS, MAX_FAULT_OVERTIME_S
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.pool.config import PoolConfig
@@ -44,10 +45,15 @@ def build_fault_schedule(plan: RunPlan, config: PoolConfig) -> list[Fault]:
             target=target,
             round_number=scenario.crash_round or scenario.rounds // 2 + 1,
             offset_s=-2 * compute_last_send_margin_ms(window_ms) / 1000,
-            duration_s=max(2.0, window_ms / 12_000),
+            duration_s=max(2.0, window_ms / (2000 if scenario.crash_silently else 12_000)),
         )
         for target in targets
     ]
+    if scenario.crash_silently:
+        crashes = [
+            *(replace(crash, action="isolate") for crash in crashes),
+            *(replace(crash, delay_s=ISOLATION_DELAY_S) for crash in crashes),
+        ]
     return [*scenario.faults, *crashes, *_draw_validator_pauses(plan, window_ms / 1000)]
 
 

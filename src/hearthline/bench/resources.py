@@ -1,5 +1,6 @@
 """Samples one machine's CPU, network, disk and memory use."""
 
+import os
 import socket
 import time
 from collections import Counter, defaultdict
@@ -31,7 +32,11 @@ class ResourceSampler:
         self._sample_time_s = time.monotonic()
         self._network_kib = self._read_network_kib()
         self._disk_busy_ms = _read_disk_busy_ms()
+        self._cpu_s: dict[int, float] = {}  # by PID
+        self.sample_processes()
+        self._role_cpu_ms.clear()
         psutil.cpu_percent()
+        psutil.cpu_times_percent()
 
     def sample_machine(self, round_number: int, deadline_offset_s: int) -> MachineSample:
         """Return the machine's load since the previous call."""
@@ -49,17 +54,31 @@ class ResourceSampler:
             received_kib=self._network_kib[1] - previous_kib[1],
             role_cpu_ms=role_cpu_ms,
             disk_busy_ms=max((self._disk_busy_ms - previous_busy_ms).values(), default=0),
+            steal_percent=round(getattr(psutil.cpu_times_percent(), "steal", 0)),
+            available_mib=psutil.virtual_memory().available >> 20,
         )
 
     def sample_processes(self) -> None:
-        """Update the CPU time and peak RSS of every running node, and of its children."""
-        for name in set(self._group.names) - self._group.get_exit_codes().keys():
-            role = name.partition("-")[0]
-            with suppress(psutil.NoSuchProcess):
-                process = psutil.Process(self._group.get_pid(name))
-                self._sample_process(role, process)
-                for child in process.children():
-                    self._sample_process("etcd" if role == "coordinator" else role, child)
+        """Update the CPU time and peak RSS of every running node, and of its children.
+
+        The CPU time of this process counts as the role `bench`, and that of the rest as `other`.
+        """
+        names = set(self._group.names) - self._group.get_exit_codes().keys()
+        roles = {self._group.get_pid(name): name.partition("-")[0] for name in names}
+        child_roles = {
+            pid: "etcd" if role == "coordinator" else role for pid, role in roles.items()
+        }
+        previous_cpu_s, self._cpu_s = self._cpu_s, {}
+        for process in psutil.process_iter():
+            with suppress(psutil.NoSuchProcess, psutil.AccessDenied), process.oneshot():
+                pid, times = process.pid, process.cpu_times()
+                self._cpu_s[pid] = cpu_s = times.user + times.system
+                if role := roles.get(pid) or child_roles.get(process.ppid()):
+                    usage = self._usage[role].setdefault(pid, _ProcessUsage())
+                    usage.cpu_s = cpu_s
+                    usage.peak_rss_bytes = max(usage.peak_rss_bytes, process.memory_info().rss)
+                role = role or ("bench" if pid == os.getpid() else "other")
+                self._role_cpu_ms[role] += round((cpu_s - previous_cpu_s.get(pid, 0)) * 1000)
 
     def summarize_roles(self) -> Iterator[RoleUsage]:
         """Yield the totals of each role."""
@@ -67,13 +86,6 @@ class ResourceSampler:
             cpu_s = round(sum(usage.cpu_s for usage in usages.values()), 2)
             peak_rss_bytes = max(usage.peak_rss_bytes for usage in usages.values())
             yield RoleUsage(self._machine_index, role, len(usages), cpu_s, peak_rss_bytes)
-
-    def _sample_process(self, role: str, process: psutil.Process) -> None:
-        usage = self._usage[role].setdefault(process.pid, _ProcessUsage())
-        times = process.cpu_times()
-        previous_cpu_s, usage.cpu_s = usage.cpu_s, times.user + times.system
-        self._role_cpu_ms[role] += round((usage.cpu_s - previous_cpu_s) * 1000)
-        usage.peak_rss_bytes = max(usage.peak_rss_bytes, process.memory_info().rss)
 
     def _read_network_kib(self) -> tuple[int, int]:
         counters = psutil.net_io_counters(pernic=True)[self._interface]

@@ -143,6 +143,7 @@ class Scenario(_Section, frozen=True, kw_only=True):
     crash_coordinators: NonNegative = 0
     crash_storage_nodes: NonNegative = 0
     crash_round: Positive | None = None  # None: the middle round
+    crash_silently: bool = False  # their hosts are isolated first, so no connection is reset
     faults: tuple[Fault, ...] = ()
     launcher: str = DEFAULT_LAUNCHER  # called with the MachineContext; yields MachineNodes
     record_alerts: bool = False  # a probe reads each coordinator's alerts and metrics every second
@@ -168,10 +169,10 @@ class Scenario(_Section, frozen=True, kw_only=True):
             raise ValueError(f"parameters.{min(reserved)} is set by the benchmark")
         if self.sites == 1 and any(fault.action in get_args(SiteAction) for fault in self.faults):
             raise ValueError("a fault acts on a site, but sites is 1")
-        if self.launcher == DEFAULT_LAUNCHER and self.needs_virtual_hosts:
+        if self.launcher == DEFAULT_LAUNCHER and (self.needs_virtual_hosts or self.crash_silently):
             raise ValueError(
-                "sites and network, power, disk and clock faults need root, a source checkout and "
-                'launcher = "devtools.faults.hosts:open_virtual_hosts"'
+                "sites, crash_silently and network, power, disk and clock faults need root, a "
+                'source checkout and launcher = "devtools.faults.hosts:open_virtual_hosts"'
             )
         self.build_parameters()
 

@@ -2,6 +2,7 @@
 
 COMMIT_MARGIN_MS = 3000  # of the commit window beyond training, for reservations and commits
 
+ISOLATION_DELAY_S = 0.5  # from the isolation of a host until its node is killed
 MAX_CLOCK_SKEW_MS = 500  # between machines; events on one machine are ordered exactly
 MAX_FAULT_OVERTIME_S = 300.0  # past the reveal deadline; ends a fault that blocks its round
 MAX_LATENESS_S = 3.0  # a third of the late reveals are late by less than 0.1 s

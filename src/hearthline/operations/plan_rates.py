@@ -21,7 +21,7 @@ DISK_BYTES_PER_PARAMETER = 2.15
 # A gradient of four such layers on one core, counted as three passes (journal/hardware-plan.md)
 CPU_S_PER_TOKEN_AND_PARAMETER = 3e-11
 
-# hearthline bench with tenth-storm.toml and large-updates.toml, in two sites 80 ms apart
+# hearthline bench with 2,000 x 2.2 MB and 1,000 x 40 MB, in two sites 80 ms apart
 BUSIEST_NODE_FACTOR = 1.25  # the load of the busiest storage node, relative to the mean
 NETWORK_CPU_FACTOR = 1.9  # the CPU time of storage nodes there, relative to loopback
 FINALIZATION_S = 2.6  # of dependent steps after the reveal deadline
