@@ -55,6 +55,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Pay for partial shards](partial-shards.md)
 - [Version 3 under peak load](peak-load-3.md)
 - [Where the time of a full-size round goes](where-time-goes.md)
+- [The later runs on many machines](scale-runs.md)
 - [The coordinators' share of the last seconds](pipelined-appends.md)
 - [Locking leaves without waiting for backups](prefix-lock.md)
 - [One state machine for versions 2 and 3](protocol-version-3.md)
