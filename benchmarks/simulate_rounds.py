@@ -18,6 +18,7 @@ from hearthline.bench.coalition.strategies import STRATEGIES
 from hearthline.protocol.committees.entries import CloseWave
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring.measurements import ScoringConfig
 
 MILESTONES = {
     "closed": "wave_closed",
@@ -38,6 +39,8 @@ def run_rounds(options, strategy, seed):
     parameters = Parameters(
         early_close_ms=0,
         min_ticket_bits=0,
+        max_workers=max(Parameters().max_workers, options.workers),
+        scoring=ScoringConfig(evaluation_budget=options.evaluation_budget),
         commit_window_ms=options.commit_window_s * 1000,
         evaluation_time_ms=options.evaluation_ms,
         validator_bytes_per_s=(options.declared_mb_s or options.link_mb_s) * 10**6,
@@ -131,6 +134,7 @@ def build_parser():
         "update-mb": 2.2,
         "link-mb-s": 118,
         "evaluation-ms": 1600,
+        "evaluation-budget": 32,
         "slowdown": 1.0,  # of the validators, which the pool's parameters do not expect
         "hop-ms": 125,  # half of a log cycle
         "entry-ms": 0.0,  # of the coordinators' loops, for each entry
