@@ -202,7 +202,7 @@ class StudyRound:
 
     def _score_updates(self, outcomes: Sequence[UpdateOutcome], *, is_certified: bool) -> None:
         for item in outcomes:
-            item.zero_reason, item.credit, item.weight, item.deferral_reason, _ = compute_credit(
+            result = compute_credit(
                 self.rules,
                 item.measurement,
                 item.sequence_count,
@@ -211,6 +211,8 @@ class StudyRound:
                 verdict=item.verdict,
                 is_certified=is_certified,
             )
+            item.zero_reason, item.deferral_reason = result.zero_reason, result.deferral_reason
+            item.credit, item.weight = result.credit, result.weight
         inputs = [
             PayInput(item.credit, item.sequence_count, item.standing, item.deferral_reason)
             for item in outcomes

@@ -22,7 +22,7 @@ from hearthline.protocol.records import (
     UpdateResult,
 )
 from hearthline.protocol.scoring import explanations
-from hearthline.protocol.scoring.credit import compute_credit
+from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.decisions import (
     DeferralReason,
     FallbackReason,
@@ -245,7 +245,7 @@ def test_failed_test_defers_pay_unless_a_replay_reproduces_the_update(
     assert bool(result.weight) == (reason is not DeferralReason.NO_GAIN)
     for verdict in (ReplayVerdict.PASSED, ReplayVerdict.CONFIRMED):
         replayed = score_update(measurement, has_false_row=has_false_row, verdict=verdict)
-        assert replayed == result._replace(deferral_reason=None)
+        assert replayed == replace(result, deferral_reason=None)
 
 
 @pytest.mark.parametrize(("fields", "has_false_row", "reason"), LIMITS)
@@ -266,7 +266,7 @@ def test_failed_test_takes_pay_and_weight_under_open_training(fields, has_false_
     ],
 )
 def test_only_exact_facts_take_pay_for_good(fields, verdict, reason):
-    assert score_update(TYPICAL._replace(**fields), verdict=verdict)[:3] == (reason, 0, 0)
+    assert score_update(TYPICAL._replace(**fields), verdict=verdict) == Credit(reason)
 
 
 @pytest.mark.parametrize("is_certified", [False, True])

@@ -223,7 +223,7 @@ def test_finite_weights_that_overflow_earn_zero(round_):
         for is_open in (False, True)
     )
     assert (replayed.deferral_reason, replayed.weight) == ("harmful", 0)
-    assert unreplayed[:3] == ("harmful", 0, 0)
+    assert (unreplayed.zero_reason, unreplayed.credit, unreplayed.weight) == ("harmful", 0, 0)
 
 
 def test_seeds_have_no_default(rounds):

@@ -332,7 +332,7 @@ def _check_credit(record: RoundRecord, update: UpdateResult) -> Iterator[str]:
             verdict=update.replay,
             is_certified=record.header.fallback_reason is None,
         )
-    for name, value in expected._asdict().items():
+    for name, value in msgspec.structs.asdict(expected).items():
         yield from compare_values(name, getattr(update, name), value)
 
 

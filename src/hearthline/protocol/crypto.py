@@ -41,22 +41,12 @@ def compute_digest(data: bytes | bytearray | memoryview) -> Digest:
 
 def encode_tagged(domain: str, *fields: object) -> bytes:
     """Encode a versioned domain tag and `fields` as one JSON array without whitespace."""
-    return msgspec.json.encode(_tag_fields(domain, fields))
+    return msgspec.json.encode((f"hearthline/1/{domain}", *fields))
 
 
 def hash_tagged(domain: str, *fields: object) -> Digest:
     """Hash `fields` unambiguously under `domain`."""
     return compute_digest(encode_tagged(domain, *fields))
-
-
-def hash_tagged_in_buffer(buffer: bytearray, domain: str, *fields: object) -> Digest:
-    """Return the result of `hash_tagged`. Reusing `buffer` saves large fields' page faults."""
-    msgspec.json.Encoder().encode_into(_tag_fields(domain, fields), buffer)
-    return compute_digest(buffer)
-
-
-def _tag_fields(domain: str, fields: tuple[object, ...]) -> list[object]:
-    return [f"hearthline/1/{domain}", *fields]
 
 
 def derive_seed(secret: bytes, purpose: str, round_number: int = 0) -> Seed:

@@ -347,13 +347,13 @@ class StateMachine:
         return max(1, self.parameters.outage_threshold_ms // 4)
 
     def _process_entry(self, entry: entries.Entry) -> Outcome:
+        if isinstance(entry, _WorkerEntry):
+            outcome = self.check_message(entry.message, entries.get_commit_stamp(entry))
+            return outcome or self._process_worker_entry(entry)
         if isinstance(entry, _AnswerEntry):
             if self._round is None or self._round.number != entry.message.body.round_number:
                 return self.check_message(entry.message)
             return self._round.committees.process_entry(entry)
-        if isinstance(entry, _WorkerEntry):
-            outcome = self.check_message(entry.message, entries.get_commit_stamp(entry))
-            return outcome or self._process_worker_entry(entry)
         if isinstance(entry, SchedulerEntry):
             if self._round is None or self._round.number != entry.round_number:
                 return Refusal(ErrorCode.WRONG_ROUND, f"round {entry.round_number} is not open")

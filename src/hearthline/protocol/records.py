@@ -18,7 +18,6 @@ from hearthline.protocol.crypto import (
     Signature,
     Signed,
     hash_tagged,
-    hash_tagged_in_buffer,
     is_signature_valid,
 )
 from hearthline.protocol.genesis import (
@@ -48,6 +47,8 @@ from hearthline.protocol.scoring.measurements import (
 )
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState, TrainingProcedure
 from hearthline.protocol.version import PROTOCOL_VERSION
+
+BODY_DOMAIN = "round-body"
 
 BatchId = tuple[int, int]  # (segment index, batch index) of a held-out batch
 
@@ -381,9 +382,9 @@ def compute_header_digest(header: RoundHeader | msgspec.Raw) -> Digest:
     return hash_tagged("round-header", header)
 
 
-def compute_body_digest(body: RoundBody | msgspec.Raw, buffer: bytearray | None = None) -> Digest:
+def compute_body_digest(body: RoundBody | msgspec.Raw) -> Digest:
     """Return `RoundHeader.body_digest`. Pass a stored body as its stored JSON."""
-    return hash_tagged_in_buffer(bytearray() if buffer is None else buffer, "round-body", body)
+    return hash_tagged(BODY_DOMAIN, body)
 
 
 def is_header_signed(

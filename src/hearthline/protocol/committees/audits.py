@@ -44,6 +44,7 @@ from hearthline.protocol.shards import Shard
 AUDIT_VALUE_COUNT = 2 * SKETCH_VALUE_COUNT  # the update's sketch, then the optimizer state's
 FAILURE_EXTRA_LEAD = 3  # beyond `first_audit_size`: 180 times less likely for 15% colluders
 SETTLEMENT_DRAW_FACTOR = 2  # of a disputed sample's first draws to its margin, for absent auditors
+_POLL_MS = 1000  # between two checks of all audits, which find the expired ones
 _SETTLEMENT_ROUND_COUNT = 3  # that such an audit may take without them
 # No further audit starts while validators have this many replays each to do. The budget then goes
 # to finishing audits, instead of to starting more than it can finish.
@@ -322,6 +323,7 @@ class Audits:
         self._unstarted_audits: deque[Audit] = deque()
         self._audits: list[Audit] = []
         self._open_audits: list[Audit] = []
+        self._polled_state: object = None
 
     def open_requests(self, requests: Iterable[AuditRequest]) -> int:
         """Open the longest prefix of `requests` that the budget allows, and return its length."""
@@ -342,10 +344,17 @@ class Audits:
 
     def advance_audits(self) -> None:
         """Count the new replays, and start further audits while the queues are short."""
-        registry = self._registry
-        self._open_audits = [
-            audit for audit in self._open_audits if not audit.advance_vote() and audit.is_open
-        ]
+        registry, due_audits = self._registry, self._open_audits
+        state = (registry.clock_ms // _POLL_MS, registry.suspended, registry.penalized)
+        if state == self._polled_state:
+            due_audits = [audit for audit in due_audits if audit.is_changed]
+            if not due_audits:
+                return
+        self._polled_state = state
+        for audit in due_audits:
+            audit.is_changed = False
+            audit.advance_vote()
+        self._open_audits = [audit for audit in self._open_audits if audit.is_open]
         if not self._unstarted_audits or not self._unstarted_audits[0].has_budget:
             return
         lengths = Counter(validator for audit in self._open_audits for validator in audit.awaited)

@@ -106,6 +106,7 @@ class Committees:
         self._pay_counter = PayCounter(spec, opening)
         self._inputs: tuple[Draws, RoundChallenge, Sequence[BatchId], Precomputation] | None = None
         self._reveals: list[RevealedUpdate] = []
+        self._screened_count = 0  # of `_reveals`
         self._step_batch: BatchId | None = None
         self._retry_ms: int | None = None
 
@@ -177,6 +178,7 @@ class Committees:
     def add_reveal(self, update: RevealedUpdate) -> None:
         """Send `update` to its committee."""
         self._reveals.append(update)
+        self._screened_count += update.is_screened
         if self.attempt is not None:
             self.attempt.add_update(update)
 
@@ -270,10 +272,9 @@ class Committees:
         if self._inputs is None:
             return 0
         registry, rules = self.registry, self._inputs[1].rules
-        screened_count = sum(update.is_screened for update in self._reveals)
         update_count, screened_count, gradient_count = (
             compute_updates_per_validator(registry.parameters, len(registry.keys), count)
-            for count in (len(self._reveals), screened_count, rules.gradient_batch_count)
+            for count in (len(self._reveals), self._screened_count, rules.gradient_batch_count)
         )
         token_count = screened_count * (rules.tokens_per_update + rules.row_tokens_per_update)
         token_count += (
@@ -382,7 +383,9 @@ class Committees:
         attempt = self.attempt
         match entry:
             case AddAssignees() if entry.task_id in self.registry.open_tasks:
-                self.registry.open_tasks[entry.task_id].extend_draws(entry.draw_count)
+                task = self.registry.open_tasks[entry.task_id]
+                task.is_changed = True
+                task.extend_draws(entry.draw_count)
             case ReissueTask() if attempt:
                 attempt.reissue_sum(entry.task_id)
             case CloseWave() if attempt and entry.wave_index == attempt.waves.closed_count:

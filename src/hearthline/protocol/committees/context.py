@@ -34,12 +34,29 @@ class RevealedUpdate(msgspec.Struct, frozen=True, gc=False):
 
 def build_update_event(draws: Draws, update: RevealedUpdate, checker: int | None) -> UpdateRevealed:
     """Return `update` with the check seed of validator `checker`, if there is one."""
-    index = update.update_index
-    is_checked = checker is not None and update.is_screened and draws.is_checker(index, checker)
-    seed = draws.derive_check_seed(index, checker or 0) if is_checked else UNUSED_CHECK_SEED
+    if checker is not None:
+        return build_update_events(draws, update, [checker])[0]
+    index, seed = update.update_index, UNUSED_CHECK_SEED
     return UpdateRevealed(
         index, update.shard, update.blob, seed, update.preview, update.is_screened
     )
+
+
+def build_update_events(
+    draws: Draws, update: RevealedUpdate, validators: Collection[int]
+) -> list[UpdateRevealed]:
+    """Return `update` with the check seed of each of `validators`. They share an unscreened one."""
+    event = build_update_event(draws, update, None)
+    if not update.is_screened:
+        return [event] * len(validators)
+    index, shard, blob, preview = update.update_index, update.shard, update.blob, update.preview
+    checkers = draws.list_checkers(index, validators)
+    return [
+        UpdateRevealed(index, shard, blob, draws.derive_check_seed(index, item), preview)
+        if item in checkers
+        else event
+        for item in validators
+    ]
 
 
 class AttemptContext:
@@ -73,15 +90,15 @@ class AttemptContext:
     def add_arrival(self, validators: Collection[int], update: RevealedUpdate) -> None:
         """Add the work on a revealed update to the backlog of each of `validators`."""
         backlog, clock_ms = self.backlog, self.registry.clock_ms
-        prepared = self.precomputation.record_arrival(validators, update.update_index, backlog)
-        for validator in validators:
-            if not update.is_screened:
-                compute_ms = self.registry.costs.product_ms
-            elif validator in prepared or not self.draws.is_checker(update.update_index, validator):
-                compute_ms = self._slice_ms
-            else:
-                compute_ms = self.measure_ms
-            backlog.add_work(validator, clock_ms, self.read_ms, compute_ms)
+        if not update.is_screened:
+            backlog.add_work(validators, clock_ms, self.read_ms, self.registry.costs.product_ms)
+            return
+        checkers = self.draws.list_checkers(update.update_index, validators)
+        prepared = self.precomputation.record_arrival(checkers, update.update_index, backlog)
+        if unprepared := [item for item in checkers if item not in prepared]:
+            backlog.add_work(unprepared, clock_ms, self.read_ms, self.measure_ms)
+            validators = [item for item in validators if item not in unprepared]
+        backlog.add_work(validators, clock_ms, self.read_ms, self._slice_ms)
 
     def estimate_report_ms(self, validator: int) -> int:
         """Return when `validator` has worked off its backlog, including an incomplete pass."""

@@ -98,14 +98,14 @@ class Draws:
         """Yield the validators of a dispute."""
         return iterate_rotation(self._orders["disputes"], dispute_index * self._jury_size)
 
-    def is_checker(self, update_index: int, validator: int) -> bool:
-        """Return whether the assignee `validator` checks rows of a screened update.
+    def list_checkers(self, update_index: int, assignees: Iterable[int]) -> list[int]:
+        """Return the `assignees` that check rows of a screened update.
 
         A backup has no precomputed gradients, so silent members could delay a round with its
         checks. It has them only under open training, where no audit follows.
         """
         members = self.committees[self.committee_indexes[update_index]]
-        return self._is_training_open or validator in members
+        return [item for item in assignees if item in members or self._is_training_open]
 
     def find_shared_seed(self, update_index: int) -> tuple[int, int] | None:
         """Return the member that uses another one's check seed for an update, and that other one.

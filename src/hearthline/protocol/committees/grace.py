@@ -2,7 +2,7 @@
 
 import heapq
 import math
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 
 from hearthline.protocol.records import RoundOpening
 
@@ -29,13 +29,18 @@ class Backlog:
         """The time of one validator's downloads and model passes so far."""
         return self._total_work_ms // len(self.end_ms)
 
-    def add_work(self, validator: int, clock_ms: int, transfer_ms: int, compute_ms: int) -> None:
-        """Queue a download at `clock_ms`, and a model pass after it."""
-        download_end_ms = max(self._download_end_ms[validator], clock_ms) + transfer_ms
-        self._download_end_ms[validator] = download_end_ms
-        self.total_compute_ms[validator] += compute_ms
-        self._total_work_ms += transfer_ms + compute_ms
-        self.end_ms[validator] = max(self.end_ms[validator], download_end_ms) + compute_ms
+    def add_work(
+        self, validators: Collection[int], clock_ms: int, transfer_ms: int, compute_ms: int
+    ) -> None:
+        """Queue a download at `clock_ms` for each of `validators`, and a model pass after it."""
+        download_ends_ms, ends_ms = self._download_end_ms, self.end_ms
+        self._total_work_ms += len(validators) * (transfer_ms + compute_ms)
+        for validator in validators:  # in this loop, `max` would double the time
+            start_ms, end_ms = download_ends_ms[validator], ends_ms[validator]
+            ready_ms = (start_ms if start_ms > clock_ms else clock_ms) + transfer_ms
+            download_ends_ms[validator] = ready_ms
+            ends_ms[validator] = (end_ms if end_ms > ready_ms else ready_ms) + compute_ms
+            self.total_compute_ms[validator] += compute_ms
 
     def delay_passes(self, start_ms: int) -> None:
         """Let no model pass start before `start_ms`."""

@@ -1,5 +1,6 @@
 """A leaf: the updates that one committee scores in one wave, with their row checks."""
 
+import itertools
 import math
 from collections.abc import Collection
 
@@ -9,7 +10,7 @@ from hearthline.protocol.committees.agreement import Agreement, Rows, compute_me
 from hearthline.protocol.committees.context import (
     AttemptContext,
     RevealedUpdate,
-    build_update_event,
+    build_update_events,
 )
 from hearthline.protocol.committees.disputes import Conflict, Disputes
 from hearthline.protocol.committees.grace import Progress
@@ -23,6 +24,7 @@ from hearthline.protocol.crypto import Digest
 from hearthline.protocol.scoring.measurements import Measurement
 
 MEASUREMENT_WIDTH = len(Measurement._fields)
+DIVERGENCE_COLUMN = Measurement._fields.index("divergence")
 
 
 class MeasuredUpdate(msgspec.Struct, frozen=True, gc=False):
@@ -158,20 +160,17 @@ class Leaf(Agreement):
                 self._compare_row_checks(pair, row_indexes)
 
     def _build_results(self, rows: Rows) -> list[MeasuredUpdate]:
-        results = []
-        for update, row in zip(self.updates, rows.tolist(), strict=True):
-            measurement = Measurement._make(row)
-            if measurement.divergence and not update.is_screened:
-                measurement = measurement._replace(divergence=0)
-            results.append(MeasuredUpdate(update, measurement))
-        return results
+        rows[:, DIVERGENCE_COLUMN] *= [update.is_screened for update in self.updates]
+        measurements = map(tuple.__new__, itertools.repeat(Measurement), rows.tolist())
+        return list(map(MeasuredUpdate, self.updates, measurements))
 
     def _publish_update(self, validators: Collection[int], update: RevealedUpdate) -> None:
-        draws = self._context.draws
-        for validator in validators:
-            event = build_update_event(draws, update, validator)
-            self._events[validator].append(event)
-            self.registry.publish_event((validator,), event)
+        events = build_update_events(self._context.draws, update, validators)
+        feeds, leaf_events = self.registry.feeds, self._events
+        for validator, event in zip(validators, events, strict=True):
+            leaf_events[validator].append(event)
+            feeds[validator].append(event)
+        self.registry.notified.update(validators)
         self._context.add_arrival(validators, update)
 
     def _publish_task(self, validator: int) -> None:

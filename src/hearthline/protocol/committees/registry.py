@@ -134,7 +134,7 @@ class TaskRegistry:
         validator = self.indexes[entry.message.key]
         task, statistics = self.open_tasks[entry.message.body.task_id], self.statistics[validator]
         task.answered_ms[validator] = statistics.last_answer_ms = self.clock_ms
-        self.last_answer_ms = self.clock_ms
+        self.last_answer_ms, task.is_changed = self.clock_ms, True
         statistics.answers.append((task, entry))
         self.unresponsive.discard(validator)
         self.offline.discard(validator)
@@ -150,6 +150,7 @@ class OpenTask(ABC):
         self.registry = registry
         self.task_id = registry.add_task(self)
         self.draw_count = 0
+        self.is_changed = True  # by an answer or the scheduler; whoever polls the task resets it
         self.assigned_ms: dict[int, int] = {}
         self.answered_ms: dict[int, int] = {}
         self._order = order

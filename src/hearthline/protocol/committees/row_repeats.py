@@ -146,7 +146,9 @@ class FailedRowChecks:
         self._scorer_count = len(checks)
         self._accusers: dict[int, list[int]] = {}  # by update index
         repeated_rows: dict[int, list[int]] = {}  # row indexes by checker
+        self.row_indexes: list[int] = []  # of the updates that were accused
         for index, accusers in list_accusers(context, updates, checks).items():
+            self.row_indexes.append(index)
             self._accusers[updates[index].update_index] = accusers
             if 2 * len(accusers) <= len(checks):
                 repeated_rows.setdefault(accusers[0], []).append(index)

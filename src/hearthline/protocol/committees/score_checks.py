@@ -14,12 +14,8 @@ from hearthline.protocol.committees.answer_checks import (
     run_task_checks,
 )
 from hearthline.protocol.committees.context import RevealedUpdate, build_update_event
-from hearthline.protocol.committees.divergence_votes import (
-    DIVERGENCE_COLUMN,
-    list_dissenters,
-    list_outvoted,
-)
-from hearthline.protocol.committees.leaves import MEASUREMENT_WIDTH
+from hearthline.protocol.committees.divergence_votes import list_dissenters, list_outvoted
+from hearthline.protocol.committees.leaves import DIVERGENCE_COLUMN, MEASUREMENT_WIDTH
 from hearthline.protocol.committees.lock import compute_quorum, decide_lock
 from hearthline.protocol.committees.pay import SignedAnswer
 from hearthline.protocol.committees.records import (

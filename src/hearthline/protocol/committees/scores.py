@@ -1,7 +1,8 @@
 """Turns locked leaves into scores, and passes the weights to the merge."""
 
 from collections.abc import Mapping
-from typing import NamedTuple
+
+import msgspec
 
 from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
 from hearthline.protocol.committees.divergence_votes import DivergenceVotes
@@ -17,7 +18,7 @@ from hearthline.protocol.scoring.decisions import ReplayVerdict
 from hearthline.protocol.scoring.measurements import Measurement
 
 
-class ScoredUpdate(NamedTuple):
+class ScoredUpdate(msgspec.Struct, frozen=True, gc=False):
     """The agreed outcome of one commitment."""
 
     result: Credit
@@ -131,6 +132,17 @@ class Scores:
         for item in leaf.results:
             self.updates[item.update.update_index] = self._score_update(item, rows, scorers)
 
+    def _score_accused_rows(self, leaf: Leaf, checks: FailedRowChecks) -> None:
+        rows = checks.list_accused_rows()
+        for item in map(leaf.results.__getitem__, checks.row_indexes):
+            scored = self.updates[index := item.update.update_index]
+            is_false = rows.get(index)
+            if (scored.has_false_row, scored.has_accused_row) != (
+                bool(is_false),
+                is_false is False,
+            ):
+                self.updates[index] = self._score_update(item, rows, scored.scorers)
+
     def _score_update(
         self, item: MeasuredUpdate, accused_rows: Mapping[int, bool], scorers: tuple[int, ...]
     ) -> ScoredUpdate:
@@ -168,7 +180,7 @@ class Scores:
         for index in sorted(indexes & self._accused_leaves.keys()):
             leaf, checks = self._accused_leaves[index]
             checks.close_repeats(penalized)
-            self._score_leaf(leaf)
+            self._score_accused_rows(leaf, checks)
 
     def _apply_fallback(self) -> None:
         if not self._is_certified or self._replays.fallback_reason is None:

@@ -29,7 +29,9 @@ class PendingAccount(msgspec.Struct, array_like=True, gc=False):
     @property
     def amount(self) -> int:
         """The key's pending amount."""
-        return sum(tranche.amount for tranche in self.tranches)
+        amount = self.unaudited.amount if self.unaudited else 0
+        amount += self.in_audit.amount if self.in_audit else 0
+        return amount + (self.held.amount if self.held else 0)
 
     @property
     def tranches(self) -> Iterator[Tranche]:

@@ -1,7 +1,5 @@
 """Pending amounts, with the samples from which their audits are drawn."""
 
-import bisect
-
 import msgspec
 
 from hearthline.protocol.committees.records import AuditTarget
@@ -28,20 +26,23 @@ class Tranche(msgspec.Struct, array_like=True, gc=False):
 
     def add_part(self, target: AuditTarget, amount: int, draw: int) -> None:
         """Insert an award, and sample it for each suffix of `parts` in proportion to `amount`."""
-        parts = self.parts
-        index = bisect.bisect_right(parts, target.round_number, key=lambda part: part.round_number)
-        parts.insert(index, new_part := TranchePart(target.round_number, amount, None))
-        total_amount = sum(part.amount for part in parts[index + 1 :])
-        replaced = next((part.sample for part in parts[index:] if part.sample), None)
-        for part in parts[index::-1]:
+        parts, total_amount, replaced = self.parts, amount, None
+        index, limit = len(parts), amount * DRAW_LIMIT
+        while index and parts[index - 1].round_number > target.round_number:
+            index -= 1
+            total_amount += parts[index].amount
+            replaced = parts[index].sample or replaced
+        is_sampled = draw * total_amount < limit  # if not, then neither for a longer suffix
+        parts.insert(
+            index, TranchePart(target.round_number, amount, target if is_sampled else None)
+        )
+        while is_sampled and index:
+            index -= 1
+            part = parts[index]
             total_amount += part.amount
-            if draw * total_amount >= amount * DRAW_LIMIT:  # then also for every longer suffix
-                if part is new_part:
-                    return
-                part.sample = part.sample or replaced
-                break
-            replaced, part.sample = part.sample or replaced, None
-        new_part.sample = target
+            is_sampled = draw * total_amount < limit
+            replaced = part.sample or replaced
+            part.sample = None if is_sampled else replaced
 
     def select_later_rounds(self, last_round: int) -> "Tranche | None":
         """Return the share of the rounds after `last_round`, if there is any."""

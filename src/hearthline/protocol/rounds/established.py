@@ -1,6 +1,6 @@
 """What the pool remembers of each worker key: its claim to a slot, and whether it is vetted."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 import msgspec
 
@@ -68,7 +68,7 @@ class EstablishedWorkers(msgspec.Struct):
 
     def list_proven_keys(self) -> set[PublicKey]:
         """Return the keys that are vetted or have vested pay."""
-        return {key for key, item in self.standings.items() if item.is_proven}
+        return {key for key, item in self.standings.items() if item.is_vetted or item.has_vested}
 
     def list_vetted_keys(self) -> set[PublicKey]:
         """Return the keys that are vetted."""
@@ -87,16 +87,18 @@ class EstablishedWorkers(msgspec.Struct):
                 standing.round_count = max(standing.round_count, SLOT_ROUNDS_PER_SHARD)
                 self.named_keys.append(key)
 
-    def add_round(self, body: RoundBody, header: RoundHeader) -> None:
-        """Apply a final round."""
+    def add_round(self, body: RoundBody, header: RoundHeader) -> Set[PublicKey]:
+        """Apply a final round, and return the keys of `_count_accepted_sequences`."""
+        accepted_counts = _count_accepted_sequences(body)
         size = body.opening.procedure.shard_sequence_count
         if not self.shard_sizes or self.shard_sizes[-1][1] != size:
             self.shard_sizes.append((header.round_number, size))
         if body.opening.capacity and header.abandon_reason is None:
-            self._renew_slots(body, count_accepted_sequences(body))
+            self._renew_slots(body, accepted_counts)
             self._record_deliveries(body)
-        self._apply_audits(body)
+        self._apply_audits(body, accepted_counts.keys())
         self.named_keys = []
+        return accepted_counts.keys()
 
     def _renew_slots(self, body: RoundBody, accepted_counts: dict[PublicKey, int]) -> None:
         """An unaudited update may have cost nothing. In a full round, it therefore holds a slot
@@ -105,21 +107,22 @@ class EstablishedWorkers(msgspec.Struct):
         opening, standings = body.opening, self.standings
         shard_size = opening.procedure.shard_sequence_count
         limit = opening.parameters.slot_retention_rounds
-        unvetted_count = sum(
-            not item.standing.is_vetted and item.commit.key in accepted_counts
-            for item in body.updates
-        )
+        others = [item for item in body.updates if not item.standing.is_vetted]
+        unvetted_count = sum(item.commit.key in accepted_counts for item in others)
         is_full = 100 * len(accepted_counts) >= FULL_PERCENT * opening.capacity
         is_full |= 100 * unvetted_count >= FULL_PERCENT * opening.newcomer_capacity
         new_counts, expired_keys = dict(accepted_counts), []
         for key, standing in standings.items():
             round_count = standing.round_count - 1
             sequence_count = new_counts.pop(key, 0)
-            if sequence_count and (standing.is_proven or not is_full):
+            if sequence_count and (standing.is_vetted or standing.has_vested or not is_full):
                 earned_count = SLOT_ROUNDS_PER_SHARD * sequence_count // shard_size
-                round_count = min(limit, max(0, round_count) + earned_count)
+                round_count = earned_count + (round_count if round_count > 0 else 0)
+                round_count = round_count if round_count < limit else limit
             standing.round_count = round_count
-            if round_count <= (-MAX_IDLE_ROUND_COUNT if standing.is_vetted else 0):
+            if round_count <= 0 and (
+                not standing.is_vetted or round_count <= -MAX_IDLE_ROUND_COUNT
+            ):
                 expired_keys.append(key)
         for key in expired_keys:
             del standings[key]
@@ -143,16 +146,17 @@ class EstablishedWorkers(msgspec.Struct):
         sizes = (size for first, size in reversed(self.shard_sizes) if first <= round_number)
         return next(sizes, self.shard_sizes[0][1])
 
-    def _apply_audits(self, body: RoundBody) -> None:
+    def _apply_audits(self, body: RoundBody, accepted_keys: Set[PublicKey]) -> None:
         """A passed audit gives an active key a slot, and a failed one ends the key's standing."""
         standings = self.standings
-        active_keys = {item.commit.key for item in body.updates if item.credit}
+        deferred_keys = {item.commit.key for item in body.updates if item.deferral_reason}
         for target in (audit.target for audit in body.audits if audit.is_passed):
             shard = target.shard
             is_full_shard = shard.sequence_count >= self._get_shard_size(target.round_number)
-            if is_full_shard or shard.worker in active_keys:
+            is_active = shard.worker in accepted_keys or shard.worker in deferred_keys
+            if is_full_shard or is_active:
                 standing = standings.setdefault(shard.worker, WorkerStanding(0))
-                standing.round_count = max(standing.round_count, int(shard.worker in active_keys))
+                standing.round_count = max(standing.round_count, int(is_active))
                 standing.is_vetted |= is_full_shard
         for transfer in body.transfers:
             if transfer.reason is TransferReason.AUDIT_FAILED:
@@ -161,7 +165,7 @@ class EstablishedWorkers(msgspec.Struct):
                 standings[transfer.key].has_vested = True
 
 
-def count_accepted_sequences(body: RoundBody) -> dict[PublicKey, int]:
+def _count_accepted_sequences(body: RoundBody) -> dict[PublicKey, int]:
     """Return the sequence count of each update with credit, unless it is a deferred newcomer's."""
     return {
         update.commit.key: update.commit.body.sequence_count

@@ -1,13 +1,13 @@
 """Finalization: the round's record, its rewards, transfers and slashes, and the next pool state."""
 
-from collections.abc import Iterable, Iterator, Mapping, Set
+from collections import Counter
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 
-import msgspec
 from msgspec.structs import replace
 
 from hearthline.protocol.committees.committees import CommitteeResults, ScoredUpdate
-from hearthline.protocol.committees.records import AuditTarget, ValidatorResult
+from hearthline.protocol.committees.records import AuditTarget, Evidence, ValidatorResult
 from hearthline.protocol.crypto import (
     Digest,
     PublicKey,
@@ -29,10 +29,9 @@ from hearthline.protocol.records import (
     RoundHeader,
     RoundRecord,
     UpdateResult,
-    compute_body_digest,
     compute_header_digest,
 )
-from hearthline.protocol.rounds.established import count_accepted_sequences
+from hearthline.protocol.rounds.body_hasher import BodyHasher
 from hearthline.protocol.rounds.round import Round
 from hearthline.protocol.scoring.credit import Credit
 from hearthline.protocol.scoring.decisions import FallbackReason
@@ -45,19 +44,19 @@ from hearthline.protocol.scoring.rewards import (
 )
 from hearthline.protocol.training.schedule import advance_schedule, choose_step
 
-_UPDATES_PER_SLICE = 500  # about 4 ms
+_UPDATES_PER_SLICE = 500  # about 2 ms
 
 
 @dataclass
 class _WorkerSettlement:
     """The parts of a round's record that depend only on its reveals and their scores."""
 
-    updates: list[UpdateResult] = field(default_factory=list)
-    encoded_updates: list[msgspec.Raw] = field(default_factory=list)
+    body: RoundBody  # with the fields up to `updates`
+    hasher: BodyHasher
+    totals: Counter[str] = field(default_factory=Counter)  # by field of the header
     awards: list[Award] = field(default_factory=list)
     deferrals: list[Deferral] = field(default_factory=list)  # without their disputes
     shares: RoundShares | None = None
-    body_buffer: bytearray = field(default_factory=bytearray)
 
 
 class FinalityCache:
@@ -65,15 +64,17 @@ class FinalityCache:
 
     def __init__(self) -> None:
         self._inputs: object = None
-        self._settlement = _WorkerSettlement()
+        self._settlement: _WorkerSettlement
         self._slices: Iterator[None] = iter(())
 
     def prepare_workers(self, round_: Round, scores: Mapping[int, ScoredUpdate]) -> Iterator[None]:
         """Return an iterator that runs the remaining slices of `settle_workers`."""
         reveal_count = len(round_.submissions.reveals)
-        if self._inputs != (round_.number, round_.abandon_reason, reveal_count, scores):
-            scores, self._settlement = {**scores}, _WorkerSettlement()
-            self._inputs = (round_.number, round_.abandon_reason, reveal_count, scores)
+        state = (round_.number, round_.abandon_reason, reveal_count, round_.disclosed_batches)
+        if self._inputs != (state, scores):
+            scores, body = dict(scores), _build_empty_body(round_)
+            self._inputs = (state, scores)
+            self._settlement = _WorkerSettlement(body, BodyHasher(body))
             self._slices = _settle_workers(self._settlement, round_, scores)
         return self._slices
 
@@ -98,10 +99,7 @@ def finalize_round(
     )
     disputed_keys = pool.vesting.list_disputed_keys()
     body, has_waived_dispute = _settle_round(pool, round_, results, workers, sample_seed)
-    digest = compute_body_digest(
-        replace(body, updates=workers.encoded_updates), workers.body_buffer
-    )
-    header = _build_header(round_, body, digest, results)
+    header = _build_header(round_, body, workers, results)
     _advance_pool(pool, round_, header, body)
     disputed_keys.update(results.sample_disputes)
     _advance_fallback(pool, header, body, disputed_keys, has_waived_dispute=has_waived_dispute)
@@ -126,64 +124,100 @@ def _discard_outcomes(results: CommitteeResults) -> CommitteeResults:
     return results._replace(sample_disputes={}, fallback_reason=None)
 
 
+def _build_empty_body(round_: Round) -> RoundBody:
+    assert round_.challenge is not None
+    return RoundBody(
+        opening=round_.opening,
+        seed=round_.seed,
+        challenge=round_.challenge,
+        score_batches=round_.disclosed_batches.score,
+        step_batch=round_.disclosed_batches.step,
+        updates=[],
+        validators=[],
+        juries=[],
+        audits=[],
+        transfers=[],
+        evidence=Evidence(),
+        reused_batches=round_.reused_batches,
+    )
+
+
 def _settle_workers(
     settlement: _WorkerSettlement, round_: Round, scores: Mapping[int, ScoredUpdate]
 ) -> Iterator[None]:
     """Fill `settlement`, and yield after each slice of the work."""
-    assert round_.challenge is not None
-    opening, submissions = round_.opening, round_.submissions
+    submissions, body, number = round_.submissions, settlement.body, round_.number
     commits, shards, reveals = submissions.commits, submissions.shards, submissions.reveals
     is_abandoned = round_.abandon_reason is not None
     zero_reason = ZeroReason.ROUND_ABANDONED if is_abandoned else ZeroReason.NOT_REVEALED
     unscored = ScoredUpdate(Credit(zero_reason))
     outcomes = [scores.get(index, unscored) for index in range(len(commits))]
-    standings = submissions.admission.standings
     inputs = [
-        PayInput(
-            result.credit, shard.sequence_count, standings[shard.worker], result.deferral_reason
-        )
-        for shard, (result, *_) in zip(shards, outcomes, strict=True)
+        PayInput(item.result.credit, shard.sequence_count, standing, item.result.deferral_reason)
+        for shard, standing, item in zip(shards, submissions.standings, outcomes, strict=True)
     ]
-    rewards = compute_worker_rewards(opening, round_.challenge.rules, inputs)
-    rows = zip(commits, shards, outcomes, rewards.pending, rewards.deferred, strict=True)
+    yield
+    rewards = compute_worker_rewards(body.opening, body.challenge.rules, inputs)
+    pending_amounts, deferred_amounts = rewards.pending, rewards.deferred
     targets = {}
-    for index, (commit, shard, outcome, reward, deferred) in enumerate(rows):
-        if index % _UPDATES_PER_SLICE == 0:
-            yield
-        entry, reason = reveals.get(index), outcome.result.deferral_reason
-        result = UpdateResult(
-            commit=commit,
-            reveal=entry.message.body if entry else None,
-            arrival_ms=entry.arrival_ms if entry else None,
-            measurement=outcome.measurement,
-            has_false_row=outcome.has_false_row,
-            scorers=outcome.scorers,
-            zero_reason=outcome.result.zero_reason,
-            credit=outcome.result.credit,
-            weight=outcome.result.weight,
-            reward=reward,
-            preview_digest=entry.preview.digest if entry and entry.preview else None,
-            standing=standings[commit.key],
-            is_screened=index in round_.screened_indexes,
-            replay=outcome.verdict,
-            no_weight_reason=outcome.result.no_weight_reason,
-            deferral_reason=reason,
-            deferred_reward=deferred,
-            has_accused_row=outcome.has_accused_row,
-        )
-        if entry is not None:
-            target = targets[index] = AuditTarget(round_.number, shard, entry.sketch)
+    for start in range(0, len(commits), _UPDATES_PER_SLICE):
+        yield
+        updates = []
+        for index in range(start, min(len(commits), start + _UPDATES_PER_SLICE)):
+            entry, outcome = reveals.get(index), outcomes[index]
+            result, reward, deferred = (
+                outcome.result,
+                pending_amounts[index],
+                deferred_amounts[index],
+            )
+            updates.append(
+                UpdateResult(
+                    commits[index],
+                    entry.message.body if entry else None,
+                    entry.arrival_ms if entry else None,
+                    outcome.measurement,
+                    outcome.has_false_row,
+                    outcome.scorers,
+                    result.zero_reason,
+                    result.credit,
+                    result.weight,
+                    reward,
+                    entry.preview.digest if entry and entry.preview else None,
+                    submissions.standings[index],
+                    index in round_.screened_indexes,
+                    outcome.verdict,
+                    result.no_weight_reason,
+                    reason := result.deferral_reason,
+                    deferred,
+                    outcome.has_accused_row,
+                )
+            )
+            if entry is None:
+                continue
+            target = targets[index] = AuditTarget(number, shards[index], entry.sketch)
             if reward:
                 settlement.awards.append(Award(target, reward, rewards.get_shortfall(index)))
             elif deferred or (outcome.verdict and outcome.verdict.is_contradicted):
                 is_suspect = reason is not None and reason.is_failed_test
                 settlement.deferrals.append(Deferral(target, deferred, is_suspect))
-        settlement.updates.append(result)
-        settlement.encoded_updates.append(msgspec.Raw(encoded := msgspec.json.encode(result)))
-        # The body's page faults then happen now. Its other fields are smaller than `updates`.
-        settlement.body_buffer += 2 * encoded
+        settlement.hasher.add_updates(updates)
+        settlement.totals.update(_sum_updates(updates))
+        body.updates.extend(updates)
     yield
     settlement.shares = rewards.build_shares(targets.__getitem__)
+
+
+def _sum_updates(updates: Sequence[UpdateResult]) -> dict[str, int]:
+    """Return the fields of a header that are totals of its round's `updates`."""
+    rewards = [update.reward for update in updates if update.reward]
+    claims = [update.deferred_reward for update in updates if update.deferral_reason]
+    return {
+        "accepted_count": len([update for update in updates if update.weight]),
+        "paid_count": len(rewards),
+        "worker_reward": sum(rewards),
+        "deferred_count": len(claims),
+        "deferred_amount": sum(claims),
+    }
 
 
 def _settle_round(
@@ -198,10 +232,10 @@ def _settle_round(
     Return its body, and whether a waiver has dropped a disputed sample.
     """
     assert round_.challenge is not None
-    opening, awards = round_.opening, workers.awards
+    opening = round_.opening
     pay_units = [validator.pay_units for validator in results.validators]
     rewards = compute_validator_rewards(opening, round_.challenge.rules, pay_units)
-    pool.progress.spent_amount += sum(award.amount for award in awards) + sum(rewards)
+    pool.progress.spent_amount += workers.totals["worker_reward"] + sum(rewards)
     transfers = _settle_awards(pool, round_, results, workers, sample_seed)
     refund_inputs, expired = RefundInputs(), {}
     if round_.abandon_reason is None:
@@ -214,14 +248,8 @@ def _settle_round(
         pool.progress.add_transfers(refunds)
         pool.progress.reserved_amount = pool.vesting.refunds.reserved_amount
         transfers += refunds
-    body = RoundBody(
-        opening=opening,
-        seed=round_.seed,
-        challenge=round_.challenge,
-        score_batches=round_.disclosed_batches.score,
-        step_batch=round_.disclosed_batches.step,
-        reused_batches=round_.reused_batches,
-        updates=workers.updates,
+    body = replace(
+        workers.body,
         validators=[
             _settle_validator(pool, result, reward, opening.parameters.slash_percent)
             for result, reward in zip(results.validators, rewards, strict=True)
@@ -283,7 +311,7 @@ def _settle_awards(
         awards,
         results.audits,
         results.unfinished_audits,
-        separate_keys=select_separate_keys(opening, workers.updates, len(vesting.accounts)),
+        separate_keys=select_separate_keys(opening, workers.body.updates, len(vesting.accounts)),
         deferrals=deferrals,
         shares=workers.shares,
         max_released_amount=max_released_amount,
@@ -295,7 +323,7 @@ def _settle_awards(
 
 
 def _build_header(
-    round_: Round, body: RoundBody, body_digest: Digest, results: CommitteeResults
+    round_: Round, body: RoundBody, workers: _WorkerSettlement, results: CommitteeResults
 ) -> RoundHeader:
     assert round_.final_model is not None
     step_losses = round_.committees.step_losses if round_.abandon_reason is None else ()
@@ -304,7 +332,7 @@ def _build_header(
         job_number=round_.opening.job_number,
         round_number=round_.number,
         previous_digest=round_.opening.previous_digest,
-        body_digest=body_digest,
+        body_digest=workers.hasher.finish_digest(body),
         model=round_.final_model.model,
         velocity=round_.final_model.velocity,
         step=choose_step(step_losses),
@@ -312,12 +340,12 @@ def _build_header(
         evaluation_loss=results.evaluation_loss,
         commit_count=len(body.updates),
         reveal_count=len(round_.submissions.reveals),
-        accepted_count=sum(update.weight > 0 for update in body.updates),
-        paid_count=sum(update.reward > 0 for update in body.updates),
-        deferred_count=sum(update.deferral_reason is not None for update in body.updates),
+        accepted_count=workers.totals["accepted_count"],
+        paid_count=workers.totals["paid_count"],
+        deferred_count=workers.totals["deferred_count"],
         fallback_reason=results.fallback_reason,
         jury_count=len(body.juries),
-        worker_reward=sum(update.reward for update in body.updates),
+        worker_reward=workers.totals["worker_reward"],
         validator_reward=sum(result.reward for result in body.validators),
         passed_audit_count=passed_audit_count,
         failed_audit_count=len(body.audits) - passed_audit_count,
@@ -328,7 +356,7 @@ def _build_header(
         extensions=round_.windows.extensions,
         abandon_reason=round_.abandon_reason,
         refunded_amount=sum(transfer.refunded for transfer in body.transfers),
-        deferred_amount=sum(update.deferred_reward for update in body.updates),
+        deferred_amount=workers.totals["deferred_amount"],
         released_amount=sum(transfer.released for transfer in body.transfers),
     )
 
@@ -343,11 +371,11 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     pool.progress.update_last_payout(header, body.updates)
     if header.job_number != pool.job_number:  # the next job was logged during this round
         pool.reset_training()
-    pool.established.add_round(body, header)
+    accepted_keys = pool.established.add_round(body, header)
     proven_keys = pool.established.list_proven_keys()
     pool.progress.claimed_amount = pool.vesting.sum_credible_claims(proven_keys)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
-    departed_count = pool.vesting.count_departed_accounts(count_accepted_sequences(body).keys())
+    departed_count = pool.vesting.count_departed_accounts(accepted_keys)
     backlog_warning = describe_backlog(body.opening, departed_count)
     pool.audit_warning = pool.vesting.describe_stalled_audits() or backlog_warning
 

@@ -207,7 +207,9 @@ class Round:
                 f"reveal deadline of round {self.number}",
             )
         self.windows.process_reveal(entry.message.key)
-        receipt = self.submissions.add_reveal(replace(entry, arrival_ms=arrival_ms))
+        if arrival_ms < entry.arrival_ms:
+            entry = replace(entry, arrival_ms=arrival_ms)
+        receipt = self.submissions.add_reveal(entry)
         index, reveal = receipt.update_index, entry.message.body
         blob, shard = (
             BlobRef(reveal.digest, reveal.size, entry.holders),
@@ -222,7 +224,7 @@ class Round:
                 entry.sketch,
                 entry.preview,
                 is_screened=index in self.screened_indexes,
-                standing=self.submissions.admission.standings[shard.worker],
+                standing=self.submissions.standings[index],
             )
         )
         self._reveal_seconds[max(0, arrival_ms - deadlines.commit_deadline_ms) // 1000] += 1
@@ -383,7 +385,7 @@ class Round:
         self.windows.expect_reveals(submissions.indexes, self._pool.time_ms)
         self.timeline_ms["commit_deadline"] = self.windows.deadlines.commit_deadline_ms
         keys, admission = list(submissions.indexes), submissions.admission
-        standings = [admission.standings[key] for key in keys]
+        standings = submissions.standings
         quota = compute_vetted_quota(self._spec, opening.parameters, len(opening.validators))
         self.screened_indexes = screened = select_screened_indexes(
             self.seed, keys, standings, self._pool.established.list_flagged_keys(), quota

@@ -18,6 +18,7 @@ from hearthline.protocol.messages import (
 )
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.rounds.admission import Admission
+from hearthline.protocol.scoring.decisions import Standing
 from hearthline.protocol.shards import Shard, derive_shard_seed
 
 
@@ -36,6 +37,7 @@ class Submissions:
         self.commits: list[Signed[Commit]] = []
         self.shards: list[Shard] = []
         self.declarations: list[BlobRef] = []  # by update index
+        self.standings: list[Standing] = []  # by update index
         self.indexes: dict[PublicKey, int] = {}
         self.reveals: dict[int, RevealEntry] = {}
         self.has_commit_deadline_passed = False  # an outage can move it until the commits close
@@ -95,6 +97,7 @@ class Submissions:
         self.declarations.append(BlobRef(digest, size, entry.holders or ()))
         shard_seed = derive_shard_seed(self._round_seed, message.key)
         self.shards.append(Shard(message.key, shard_seed, message.body.sequence_count))
+        self.standings.append(self.admission.standings[message.key])
         self.indexes[message.key] = len(self.commits)
         self.commits.append(message)
         return self._build_receipt("commit", len(self.commits) - 1)

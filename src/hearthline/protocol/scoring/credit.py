@@ -5,7 +5,8 @@ Open training has no replays, so there a failed test takes both.
 """
 
 from math import isqrt
-from typing import NamedTuple
+
+import msgspec
 
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
 from hearthline.protocol.scoring.decisions import (
@@ -38,7 +39,7 @@ _STANDING_REASONS = {
 _REPRODUCED = (ReplayVerdict.PASSED, ReplayVerdict.CONFIRMED)
 
 
-class Credit(NamedTuple):
+class Credit(msgspec.Struct, frozen=True, gc=False):
     """The result for one update. `credit` is 0 exactly if there is a `zero_reason`."""
 
     zero_reason: ZeroReason | None
@@ -66,9 +67,12 @@ def _limit_gain(rules: ScoringRules, gain: int, sequence_count: int) -> int:
     the whole, so up to half of `gain_margin` is deducted first.
     """
     total = rules.reference_sequence_count
-    count, gain = min(sequence_count, total), min(gain, rules.max_credit)
-    gain -= min(gain, rules.gain_margin) * (total - count) // (2 * total)
-    return max(1, gain * count // total)
+    if gain > rules.max_credit:
+        gain = rules.max_credit
+    if sequence_count < total:
+        gain -= min(gain, rules.gain_margin) * (total - sequence_count) // (2 * total)
+        gain = gain * sequence_count // total
+    return gain or 1
 
 
 def compute_min_excess(
@@ -99,7 +103,7 @@ def find_failed_test(
         return DeferralReason.FALSE_ROW
     if measurement.divergence > rules.max_divergence:
         return DeferralReason.HARMFUL
-    min_excess = compute_min_excess(rules, measurement, max(1, sequence_count))
+    min_excess = compute_min_excess(rules, measurement, sequence_count or 1)
     if min_excess is not None and measurement.excess < min_excess:
         return DeferralReason.NOT_FROM_SHARD
     # Without the shard test, only this tells noise, whose gain is positive half of the time.

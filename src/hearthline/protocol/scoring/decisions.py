@@ -1,6 +1,7 @@
 """The facts that decide an update's weight and pay, and the reasons that a record gives."""
 
 from enum import StrEnum
+from functools import cached_property
 
 
 class Standing(StrEnum):
@@ -13,7 +14,7 @@ class Standing(StrEnum):
     REFERENCE = "reference"
     UNRECORDED = "unrecorded"  # only in the view of a round before version 5
 
-    @property
+    @cached_property
     def is_vetted(self) -> bool:
         """Whether the key has passed an audit, or the operator has named it."""
         return self not in (Standing.UNVETTED, Standing.UNRECORDED)
@@ -31,7 +32,7 @@ class ReplayVerdict(StrEnum):
     REFUTED = "refuted"  # a sample: all its auditors agree on another result
     UNDECIDED = "undecided"  # too few auditors had answered when the update was scored
 
-    @property
+    @cached_property
     def is_contradicted(self) -> bool:
         """Whether an audit must settle the sample."""
         return self in (ReplayVerdict.DISPUTED, ReplayVerdict.REFUTED)
@@ -48,7 +49,7 @@ class DeferralReason(StrEnum):
     ACCUSED_ROW = "accused_row"
     DISPUTED = "disputed"
 
-    @property
+    @cached_property
     def is_failed_test(self) -> bool:
         """Whether the update failed a test that honest updates rarely fail."""
         return self not in (self.UNTESTED, self.ACCUSED_ROW, self.DISPUTED)

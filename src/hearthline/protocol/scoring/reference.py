@@ -5,8 +5,7 @@ from statistics import median_high, median_low
 
 from msgspec.structs import replace
 
-from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.records import RoundBody, RoundOpening
+from hearthline.protocol.records import RoundBody, RoundOpening, UpdateResult
 from hearthline.protocol.scoring.decisions import ReplayVerdict
 from hearthline.protocol.scoring.measurements import NORM_LIMIT_PERCENT, Measurement, Reference
 from hearthline.protocol.training.procedure import TrainingProcedure
@@ -39,12 +38,11 @@ def has_unmeasured_data(opening: RoundOpening) -> bool:
     return len(opening.data) - 1 > opening.reference.added_segment_count
 
 
-def _select_samples(body: RoundBody, keys: set[PublicKey]) -> list[Sample]:
+def _select_samples(body: RoundBody, updates: list[UpdateResult]) -> list[Sample]:
     return [
         (update.measurement, update.commit.body.sequence_count)
-        for update in body.updates
-        if update.commit.key in keys
-        and update.is_screened
+        for update in updates
+        if update.is_screened
         and update.measurement is not None
         and 0 < update.measurement.norm <= body.challenge.rules.max_update_norm
         and not update.has_false_row
@@ -76,15 +74,17 @@ def compute_next_reference(body: RoundBody) -> Reference:
     reference = body.opening.reference
     if not any(update.measurement for update in body.updates):
         return reference
-    failed = {item.commit.key for item in body.updates if item.replay is ReplayVerdict.FAILED}
-    replayed = {
-        item.commit.key
-        for item in body.updates
+    replayed = [item for item in body.updates if item.replay]
+    failed = {item.commit.key for item in replayed if item.replay is ReplayVerdict.FAILED}
+    reproduced = [
+        item
+        for item in replayed
         if item.replay in (ReplayVerdict.PASSED, ReplayVerdict.CONFIRMED)
         and item.commit.body.sequence_count >= body.challenge.rules.reference_sequence_count
-    }
-    samples = _select_samples(body, set(body.opening.parameters.reference_workers) - failed)
-    samples = samples or _select_samples(body, replayed)
+    ]
+    keys = set(body.opening.parameters.reference_workers) - failed
+    references = [item for item in body.updates if item.is_screened and item.commit.key in keys]
+    samples = _select_samples(body, references) or _select_samples(body, reproduced)
     if not samples:
         return replace(reference, stale_round_count=reference.stale_round_count + 1)
     latest = summarize_samples(reference, samples)

@@ -5,6 +5,8 @@ from collections.abc import Callable, Sequence
 from statistics import median_high, median_low
 from typing import NamedTuple
 
+import msgspec
+
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.ledger.claim_periods import RoundShares, Share, Tier
 from hearthline.protocol.parameters import Parameters
@@ -16,7 +18,7 @@ PARTIAL_SHARD_PERCENT = 90  # of a full shard's pay per sequence, so that splitt
 MIN_MEDIAN_KEY_COUNT = 3  # with fewer vetted keys, one of them could set the median
 
 
-class PayInput(NamedTuple):
+class PayInput(msgspec.Struct, frozen=True, gc=False):
     """What an update's reward depends on."""
 
     credit: int
@@ -93,7 +95,7 @@ def compute_paid_credits(opening: RoundOpening, updates: Sequence[PayInput]) -> 
         max(1, min(scaled_median * count // (100 * size), credit * size // count))
         if credit and count < size
         else credit
-        for credit, count, _, _ in updates
+        for credit, count in zip(credits, (item.sequence_count for item in updates), strict=True)
     ]
 
 
@@ -120,12 +122,10 @@ def _limit_rewards(rewards: Sequence[int], shares: Sequence[int], budget: int) -
     return list(map(min, rewards, _pay_shares(shares, sum(shares), budget)))
 
 
-def _get_tier(update: PayInput) -> Tier:
-    if update.deferral_reason is None:
-        return Tier.PENDING
-    if update.standing.is_vetted:
+def _get_claim_tier(standing: Standing, reason: DeferralReason) -> Tier:
+    if standing.is_vetted:
         return Tier.VETTED
-    return Tier.SUSPECT if update.deferral_reason.is_failed_test else Tier.UNTESTED
+    return Tier.SUSPECT if reason.is_failed_test else Tier.UNTESTED
 
 
 def compute_worker_rewards(
@@ -140,14 +140,18 @@ def compute_worker_rewards(
     parameters, credits = opening.parameters, compute_paid_credits(opening, updates)
     reward = compute_reward_pools(parameters, parameters.round_reward)[0]
     budget, validator_budget = compute_reward_pools(parameters, opening.reward_budget)
-    tiers, totals = list(map(_get_tier, updates)), [0] * len(Tier)
+    pending, totals = Tier.PENDING, [0] * len(Tier)
+    tiers = [
+        _get_claim_tier(item.standing, item.deferral_reason) if item.deferral_reason else pending
+        for item in updates
+    ]
     for tier, credit in zip(tiers, credits, strict=True):
         totals[tier] += credit
     divisors = [max(1, total) for total in itertools.accumulate(totals)]
     full_amounts = _pay_shares(credits, rules.full_reward_credit, reward)
     amounts = [
-        min(full_amount, budget * credit // divisors[tier])
-        for tier, credit, full_amount in zip(tiers, credits, full_amounts, strict=True)
+        amount if (amount := budget * credit // divisors[tier]) < limit else limit
+        for tier, credit, limit in zip(tiers, credits, full_amounts, strict=True)
     ]
     rewards = WorkerRewards(tiers, full_amounts, amounts, amounts, budget, None)
     if opening.remaining_budget is None:
