@@ -101,7 +101,7 @@ class ScriptedValidator:
     def _compute_replay(self, task: tasks.AuditTask, action: Action) -> Row:
         number, worker = task.round_number, task.shard.worker
         if not action.is_guess:
-            return world.compute_true_replay(number, worker)
+            return world.compute_true_replay(number, worker, task.state_seed)
         content: world.Content = "copy" if worker in self._view.coalition.worker_keys else "update"
         if self.contents is not None:
             content = self.contents.get((number, worker), "update")

@@ -252,10 +252,10 @@ def compute_true_row_check(rules: ScoringRules, update: UpdateRevealed) -> RowCh
     return RowCheck(error, (value % 1000 + 100) * (rules.row_tolerance.witness + 1))
 
 
-def compute_true_replay(round_number: int, worker: PublicKey) -> Row:
+def compute_true_replay(round_number: int, worker: PublicKey, state_seed: str | None = None) -> Row:
     """Return the right answer to the audit of `worker`'s shard."""
     digest = compute_update_digest(round_number, worker)
-    return join_sketches(compute_update_sketch(digest), draw_sketch(digest, "state"))
+    return join_sketches(compute_update_sketch(digest), draw_sketch(digest, state_seed or "state"))
 
 
 def compute_step_loss(step: int) -> int:

@@ -7,11 +7,9 @@ from msgspec.structs import replace
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
 from devtools.simulation import world
-from devtools.simulation.validator import ScriptedValidator
 from hearthline.bench.coalition.view import build_typical_measurement
-from hearthline.protocol.committees.audits import decode_replay
 from hearthline.protocol.training.procedure import TrainingConfig
-from tests.support.certification import WORKERS, CertifyingPool, get_results
+from tests.support.certification import get_results
 from tests.support.committees import finish_round
 from tests.support.simulation import create_pool
 
@@ -66,38 +64,3 @@ def test_open_training_pays_no_copy_that_the_reference_update_distinguishes(is_s
         pool.start_round(keys, {copy_key: "copy"})
         results = get_results(finish_round(pool))
     assert [results[key].reward > 0 for key in keys] == [True, False]
-
-
-@pytest.mark.parametrize(
-    "lazy_count",
-    [
-        0,
-        pytest.param(
-            5,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="lazy-auditors-repeat-false-sample"
-            ),
-        ),
-    ],
-)
-def test_auditors_that_copy_a_false_sample_fail_no_honest_key(lazy_count):
-    """Two of 12 validators refute an honest update, and `lazy_count` others copy their report."""
-    pool = CertifyingPool()
-    key = pool.reserve_and_split()[0][0]
-    accusers = pool.list_auditors(key)
-    with pool.falsify_replays(accusers, key):
-        pool.submit_updates(WORKERS)
-        samples = pool.finish_round().body.evidence.samples
-    public_row = decode_replay(next(item for item in samples if item.worker == key).reports[0])
-    lazy_keys = [item for item in pool.validator_keys if item not in accusers][:lazy_count]
-    indexes = set(map(pool.validator_keys.index, [*accusers, *lazy_keys]))
-
-    def compute_replay(validator, task, action):
-        if validator.index in indexes and task.shard.worker == key:
-            return public_row
-        return world.compute_true_replay(task.round_number, task.shard.worker)
-
-    with mock.patch.object(ScriptedValidator, "_compute_replay", compute_replay):
-        pool.start_round([])
-        audits = pool.run_until_final().body.audits
-    assert [item.is_passed for item in audits if item.target.shard.worker == key] == [True]

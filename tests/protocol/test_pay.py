@@ -7,12 +7,11 @@ from msgspec.structs import replace
 from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
 from devtools.simulation import histories, world
 from hearthline.protocol import entries
-from hearthline.protocol.committees.entries import ReportEntry
-from hearthline.protocol.committees.input_digests import compute_audit_input_digest
+from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.pool_state import decode_state
 from hearthline.protocol.training.procedure import TrainingConfig
-from tests.support.committees import hold_replays
+from tests.support.committees import get_answered_task, hold_replays
 from tests.support.simulation import apply_entry, create_pool
 
 WORKERS, SYBILS = world.build_keys("worker", 4), world.build_keys("sybil", 40)
@@ -203,9 +202,9 @@ def test_unanswerable_audits_do_not_block_others_and_end_once_they_are_answered(
     hold_replays(study.pool)
     reward = study.run_round(dict.fromkeys(keys, HONEST_WORK)).header.worker_reward
     targets = study.pool.machine.pool.vesting.list_samples()
-    input_digests = {compute_audit_input_digest(1, target.shard) for target in targets}
+    shards = {target.shard for target in targets}
     study.pool.is_entry_lost = lambda entry: (
-        isinstance(entry, ReportEntry) and entry.message.body.input_digest in input_digests
+        isinstance(task := get_answered_task(study.pool, entry), Audit) and task.shard in shards
     )
     works = dict.fromkeys(world.build_keys("later", 20), HONEST_WORK)
     later_reward = study.run_round(works).header.worker_reward

@@ -117,7 +117,7 @@ def test_unstable_model_costs_no_stake_and_stops_no_round(monkeypatch, kernels):
 
     def compute_unstable_replay(self, task, action):
         number = task.round_number + 1000 * KERNELS[kernels](self.index)
-        return world.compute_true_replay(number, task.shard.worker)
+        return world.compute_true_replay(number, task.shard.worker, task.state_seed)
 
     monkeypatch.setattr(ScriptedValidator, "build_answer", build_unstable_answer)
     monkeypatch.setattr(ScriptedValidator, "_compute_replay", compute_unstable_replay)

@@ -51,7 +51,8 @@ class CertifyingPool(SimulatedPool):
 
         def compute_replay(validator, task, action):
             is_false = validator.index in indexes and task.shard.worker == worker
-            return world.compute_true_replay(task.round_number + 1000 * is_false, task.shard.worker)
+            number = task.round_number + 1000 * is_false
+            return world.compute_true_replay(number, task.shard.worker, task.state_seed)
 
         with mock.patch.object(ScriptedValidator, "_compute_replay", compute_replay):
             yield

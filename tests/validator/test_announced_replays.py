@@ -42,11 +42,11 @@ class World:
         shape = self.spec.sequence_length
         return np.stack([np.random.default_rng(i).integers(0, 200, shape, "i4") for i in indexes])
 
-    def train_as_worker(self, shard):
+    def train_as_worker(self, shard, state_seed=SKETCH_SEED):
         indexes = compute_shard_indexes(shard, count_training_sequences(self.opening.data))
         trainer = Trainer(self.network, self.opening, self.adapter, self.read_rows)
         update = trainer.train_shard(self.read_rows(indexes))
-        return join_sketches(*(compute_sketch(SKETCH_SEED, item) for item in update[:2]))
+        return join_sketches(*map(compute_sketch, (SKETCH_SEED, state_seed), update[:2]))
 
     async def get_worker_opening(self, number):
         return replace(self.opening, round_number=number)
@@ -83,6 +83,12 @@ async def runner(world, tmp_path):
 
 async def replay_earlier_shard(auditor, seed_digit="e"):
     return await auditor.replay_shard(AuditTask(0, 1, replace(SHARD, seed=seed_digit * 64)))
+
+
+async def test_each_audit_of_a_shard_sketches_the_state_under_its_own_seed(world, runner):
+    for state_seed in ("1" * 64, "2" * 64):
+        row = await runner[0].replay_shard(AuditTask(0, 1, SHARD, state_seed=state_seed))
+        assert row == world.train_as_worker(SHARD, state_seed)
 
 
 @pytest.mark.parametrize("memory_limit", [0, 2**28])

@@ -9,6 +9,7 @@ from hearthline.protocol.committees.audits import (
     compute_settlement_margin,
     decode_replay,
     is_accusation_false,
+    is_copied_replay,
     is_replay_matching,
 )
 from hearthline.protocol.committees.messages import Report, are_rows_valid
@@ -73,7 +74,20 @@ class FallbackHistory:
             if dispute and dispute.is_certain and replay_counts.get(update_id, 0) < margin:
                 yield f"the audit of the disputed {update_id[0]} needs a margin of {margin} replays"
             yield from _check_accusers(body, audit, dispute)
+        yield from self._check_copies(body)
         self._finish_round(record)
+
+    def _check_copies(self, body: RoundBody) -> Iterator[str]:
+        """Check that an audit omits only validators that have copied its sample's accusations."""
+        for audit in body.evidence.audits:
+            dispute = self._disputes.get((audit.shard.worker, audit.round_number))
+            accusations, rows = (
+                dispute.accusations if dispute else {},
+                _decode_replays(audit.copies),
+            )
+            for key in (report.key for report in audit.copies):
+                if key not in rows or not is_copied_replay(rows[key], accusations.values()):
+                    yield f"{key} has copied no accusation of {audit.shard.worker}"
 
     def _check_duration(self, opening: RoundOpening, follows_restore: bool) -> Iterator[str]:
         """A restore uses the `fallback_rounds` of its backup, which no record shows."""

@@ -280,6 +280,9 @@ class PendingAmounts:
             for item in body.evidence.audits
             if not item.draw or item.draw.round_number in self._rounds
         }
+        for item in body.evidence.audits:
+            if not counter.is_state_seed_valid(item):
+                yield f"the audit of {item.shard.worker} has another state_seed than its draw"
         self._tolerances[number] = current
         for audit in body.audits:
             target = audit.target

@@ -45,15 +45,17 @@ def _has_failed(task: asyncio.Task[Any]) -> bool:
     return task.done() and (task.cancelled() or task.exception() is not None)
 
 
-def _sketch_update(seed: Seed, update: TrainedUpdate) -> Row:
-    return join_sketches(compute_sketch(seed, update.values), compute_sketch(seed, update.state))
+def _sketch_update(seeds: tuple[Seed, Seed], update: TrainedUpdate) -> Row:
+    return join_sketches(*map(compute_sketch, seeds, (update.values, update.state)))
 
 
-def _start_sketch(seed: Seed, training: asyncio.Task[TrainedUpdate]) -> asyncio.Task[Row]:
+def _start_sketch(
+    seeds: tuple[Seed, Seed], training: asyncio.Task[TrainedUpdate]
+) -> asyncio.Task[Row]:
     """Return a task that sketches the result of `training`, and whose cancellation stops that."""
 
     async def sketch_result() -> Row:
-        return await asyncio.to_thread(_sketch_update, seed, await training)
+        return await asyncio.to_thread(_sketch_update, seeds, await training)
 
     task = asyncio.create_task(sketch_result())
     task.add_done_callback(lambda _: cancel_task(training))
@@ -67,7 +69,9 @@ class AuditRunner:
         self._is_exact = is_exact  # whether this machine reproduced the known answer bit for bit
         self._context = context
         self._earlier_jobs = EarlierJobs()
-        self._replays: OrderedDict[tuple[int, Shard], asyncio.Task[Row]] = OrderedDict()
+        self._replays: OrderedDict[tuple[int, Shard, Seed | None], asyncio.Task[Row]] = (
+            OrderedDict()
+        )
         self._announced: dict[Seed, tuple[Shard, asyncio.Task[TrainedUpdate]]] = {}  # by shard seed
         self._checkpoints: CheckpointStore | None = None  # of the announced replays
         self._lock = ReplayLock()
@@ -109,7 +113,7 @@ class AuditRunner:
 
     async def replay_shard(self, task: AuditTask) -> Row:
         """Return the answer to `task`. Cancelling this call leaves a started replay running."""
-        key = (task.round_number, task.shard)
+        key = (task.round_number, task.shard, task.state_seed)
         replay = self._replays.get(key)
         if replay is None or _has_failed(replay):
             replay = self._replays[key] = await self._start_replay(*key)
@@ -122,7 +126,7 @@ class AuditRunner:
     def cancel_replay(self, task: AuditTask) -> None:
         """Stop the replay of `task`, whose audit has ended."""
         self._cancel_announced(task.shard.seed)
-        if replay := self._replays.pop((task.round_number, task.shard), None):
+        if replay := self._replays.pop((task.round_number, task.shard, task.state_seed), None):
             replay.cancel()
 
     async def close(self) -> None:
@@ -197,12 +201,15 @@ class AuditRunner:
         finally:
             self._lock.release(rank)
 
-    async def _start_replay(self, round_number: int, shard: Shard) -> asyncio.Task[Row]:
+    async def _start_replay(
+        self, round_number: int, shard: Shard, state_seed: Seed | None
+    ) -> asyncio.Task[Row]:
         """Return the task of a replay that is running or finished."""
         seed = await self.fetch_sketch_seed(round_number)
+        seeds = (seed, state_seed or seed)
         announced = self._announced.get(shard.seed)
         if announced and announced[0] == shard and not _has_failed(announced[1]):
-            return _start_sketch(seed, self._announced.pop(shard.seed)[1])
+            return _start_sketch(seeds, self._announced.pop(shard.seed)[1])
         self._cancel_announced(shard.seed)  # a partial shard continues from a checkpoint
         inputs = await self.fetch_inputs(round_number, shard)  # unlocked: a lost blob never arrives
         is_in_round = round_number == self._round_number
@@ -217,7 +224,7 @@ class AuditRunner:
             raise
         training = asyncio.create_task(self.train_shard(inputs, rank))
         training.add_done_callback(lambda _: self._lock.release(rank))
-        return _start_sketch(seed, training)
+        return _start_sketch(seeds, training)
 
     def _cancel_announced(self, seed: Seed) -> None:
         if announced := self._announced.pop(seed, None):

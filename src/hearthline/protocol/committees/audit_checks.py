@@ -11,14 +11,18 @@ from hearthline.protocol.committees.answer_checks import (
     run_checks,
     run_task_checks,
 )
-from hearthline.protocol.committees.audit_draws import convert_auditor_order, list_auditor_order
+from hearthline.protocol.committees.audit_draws import (
+    convert_auditor_order,
+    derive_state_seed,
+    list_auditor_order,
+)
 from hearthline.protocol.committees.input_digests import compute_audit_input_digest
 from hearthline.protocol.committees.penalties import list_suspended
 from hearthline.protocol.committees.records import (
     AuditEvidence,
     AuditResult,
 )
-from hearthline.protocol.crypto import PublicKey, Seed
+from hearthline.protocol.crypto import Digest, PublicKey, Seed, is_signature_valid
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundBody, RoundRecord
 from hearthline.protocol.shards import Shard
@@ -39,14 +43,28 @@ class ReplayCounter:
         """Return the signers' margin over the other validators that were drawn before one of them.
 
         All replays count if they are a majority of the pool, or if their draw is not in `rounds`.
+        A majority of the validators without a copy counts like one of all.
         """
+        excluded = self._suspended.union(self._indexes.get(item.key, -1) for item in audit.copies)
         signers, draw = {self._indexes.get(report.key, -1) for report in audit.reports}, audit.draw
-        if not draw or draw.round_number not in self._rounds or len(signers) >= self.majority:
+        if 2 * len(signers) > len(self._indexes) - len(excluded):
+            return max(len(signers), self.majority)
+        if not draw or draw.round_number not in self._rounds:
             return len(signers)
         keys = list_auditor_order(*self._rounds[draw.round_number], draw.offset)
         order = convert_auditor_order(keys, self._indexes)
         end = max((index for index, item in enumerate(order) if item in signers), default=0)
-        return max(0, len(signers) - len(set(order[:end]) - signers - self._suspended))
+        return max(0, len(signers) - len(set(order[:end]) - signers - excluded))
+
+    def is_state_seed_valid(self, audit: AuditEvidence) -> bool:
+        """Return whether `state_seed` follows from the draw's round, if that is in `rounds`."""
+        if audit.round_number == self._opening.round_number:
+            return audit.state_seed is None
+        if not audit.draw or audit.draw.round_number not in self._rounds:
+            return audit.state_seed is not None
+        is_later = audit.draw.round_number > audit.round_number
+        seed, _ = self._rounds[audit.draw.round_number]
+        return is_later and audit.state_seed == derive_state_seed(seed)
 
     def compute_min_count(self, result: AuditResult) -> int:
         """Return the least count with which any key's audit can have `result`."""
@@ -59,8 +77,9 @@ class ReplayCounter:
 class AuditChecker(AnswerChecker):
     """Checks the audits that ended in one round."""
 
-    def __init__(self, spec: ModelSpec, record: RoundRecord) -> None:
+    def __init__(self, pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> None:
         super().__init__(spec, record)
+        self._pool_id = pool_id
         rounds = {self._opening.round_number: (self._body.seed, self._opening.validators)}
         self._counter = ReplayCounter(self._body, rounds)
         self._replays: dict[tuple[int, Shard], tuple[int, list[int]]] = {}
@@ -73,12 +92,17 @@ class AuditChecker(AnswerChecker):
     def _check_replays(self, audit: AuditEvidence) -> None:
         key, input_digest = (
             (audit.round_number, audit.shard),
-            compute_audit_input_digest(audit.round_number, audit.shard),
+            compute_audit_input_digest(audit.round_number, audit.shard, audit.state_seed),
         )
         require_evidence(audit.reports and key not in self._replays, "it is empty or repeated")
-        self._check_signers(audit.reports, set(self._indexes.values()), lambda _: input_digest)
+        reports = audit.reports + audit.copies
+        self._check_signers(reports, set(self._indexes.values()), lambda _: input_digest)
+        for report in audit.copies:  # the check of the pay covers only the matching replays
+            is_signed = is_signature_valid(self._pool_id, report)
+            require_evidence(is_signed, f"the copy by {report.key} has an invalid signature")
         numbers = range(audit.round_number, self._opening.round_number + 1)
         require_evidence(audit.draw and audit.draw.round_number in numbers, "it has no draw")
+        require_evidence(self._counter.is_state_seed_valid(audit), "its state_seed is wrong")
         rows = [decode_report(item, (1, audits.AUDIT_VALUE_COUNT)) for item in audit.reports]
         self._replays[key] = (self._counter.count_replays(audit), compute_medians(rows)[0].tolist())
 

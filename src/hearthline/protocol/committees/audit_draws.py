@@ -6,7 +6,7 @@ from collections.abc import Iterable, Mapping, Sequence
 import numpy as np
 
 from hearthline.protocol.committees.draws import iterate_rotation
-from hearthline.protocol.crypto import PublicKey, Seed
+from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.sampling import compute_shuffle
 
 
@@ -19,6 +19,14 @@ def list_auditor_order(seed: Seed, validators: Sequence[PublicKey], offset: int)
     """Return the order of an audit that starts in the round with `seed` and `validators`."""
     indexes = iterate_rotation(_shuffle_auditors(seed, len(validators)), offset)
     return [validators[index] for index in indexes]
+
+
+def derive_state_seed(seed: Seed) -> Seed:
+    """Return the `state_seed` of the audits of earlier rounds that start in the round with `seed`.
+
+    Only a replay gives the state's sketch under it, whatever the earlier records contain.
+    """
+    return hash_tagged("audit-state", seed)
 
 
 def convert_auditor_order(

@@ -3,14 +3,14 @@
 import dataclasses
 import functools
 from collections import Counter, deque
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterable, Iterator, Set
 
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.sketch import SKETCH_VALUE_COUNT, is_sketch_close
 from hearthline.protocol.committees import audit_draws
 from hearthline.protocol.committees.costs import count_replay_tokens
-from hearthline.protocol.committees.entries import ReportEntry
+from hearthline.protocol.committees.entries import ReportEntry, SumEntry
 from hearthline.protocol.committees.input_digests import compute_audit_input_digest
 from hearthline.protocol.committees.messages import Report, decode_rows
 from hearthline.protocol.committees.records import (
@@ -51,6 +51,7 @@ _SETTLEMENT_ROUND_COUNT = 3  # that such an audit may take without them
 MAX_QUEUE_LENGTH = 2
 # Bounds of the relative distance at which a replay is slashable. A guessed state is at about 1.
 _SLASHING_RANGE = (0.1, 0.5)
+_COPY_DISTANCE = 0.1  # relative
 
 
 def compute_failure_margin(parameters: Parameters) -> int:
@@ -96,6 +97,18 @@ def is_accusation_false(audit_tolerance: float, accusation: Row, settled: Row) -
     return not is_sketch_close(sketch, expected, audit_tolerance / 2)
 
 
+def is_copied_replay(row: Row, accusations: Iterable[Row]) -> bool:
+    """Return whether `row` repeats the state's sketch of one of a sample's public `accusations`.
+
+    Those precede the audit's `state_seed`, so a true sketch is near one with a probability under
+    1e-15. Only the sketch of a zero state is the same under every seed.
+    """
+    state = split_sketches(row)[1]
+    return any(state) and any(
+        is_sketch_close(state, split_sketches(item)[1], _COPY_DISTANCE) for item in accusations
+    )
+
+
 @functools.lru_cache(maxsize=4096)  # finality repeats the comparison that ended each audit
 def is_replay_matching(audit_tolerance: float, row: Row, sketch: bytes) -> bool:
     """Return whether the update with `sketch` is the result of the replay that `row` describes."""
@@ -126,6 +139,7 @@ class ReplayBudget:
     def __init__(self, registry: TaskRegistry, seed: Seed) -> None:
         self.total_count = registry.parameters.replays_per_validator * len(registry.keys)
         self.used_count = 0
+        self.state_seed = audit_draws.derive_state_seed(seed)
         self._share = registry.parameters.replays_per_validator
         self._carried_counts: Counter[int] = Counter()
         self._share_counts: Counter[int] = Counter()  # for audits of earlier rounds
@@ -176,18 +190,23 @@ class Audit(Vote):
         tolerance = request.tolerance if request else None
         self._tolerance = registry.parameters.audit_tolerance if tolerance is None else tolerance
         token_count = count_replay_tokens(registry.spec, shard.sequence_count)
+        if not progress.draw:
+            progress = AuditProgress()  # without a draw, `verify` could not check the auditors
+        state_seed = (progress.state_seed or budget.state_seed) if request else None
+        self._state_seed = state_seed
+        self._copies: dict[int, Signed[Report]] = {}
         vote_spec = VoteSpec(
             description=f"the replay of worker {shard.worker} in round {self.round_number}",
-            build_task=functools.partial(AuditTask, round_number=self.round_number, shard=shard),
-            input_digest=compute_audit_input_digest(self.round_number, shard),
+            build_task=functools.partial(
+                AuditTask, round_number=self.round_number, shard=shard, state_seed=state_seed
+            ),
+            input_digest=compute_audit_input_digest(self.round_number, shard, state_seed),
             value_count=AUDIT_VALUE_COUNT,
             is_close=build_replay_comparator(self._tolerance),
             work_ms=(request and request.work_ms)
             or registry.costs.estimate_compute_ms(token_count),
         )
         super().__init__(registry, budget.iterate_auditors(self._iterate_order()), vote_spec)
-        if not progress.draw:
-            progress = AuditProgress()  # without a draw, `verify` could not check the auditors
         indexes = registry.indexes
         auditors = {indexes[item.key]: item for item in progress.auditors if item.key in indexes}
         self.draw_count, self.is_carried = len(auditors), bool(auditors)
@@ -204,6 +223,12 @@ class Audit(Vote):
                 self.add_answer(validator, entry := ReportEntry(auditor.report))
                 registry.statistics[validator].answers.append((self, entry))
         self._carried_report_count = len(self.rows)
+
+    @property
+    def excluded(self) -> Set[int]:
+        """Also the validators that have copied an accusation, which proves no replay."""
+        suspended = self.registry.suspended
+        return suspended.union(self._copies) if self._copies else suspended
 
     @property
     def has_budget(self) -> bool:
@@ -233,6 +258,15 @@ class Audit(Vote):
         if self.request and self.request.dispute and self.is_open and is_urgent:
             self.extend_draws(SETTLEMENT_DRAW_FACTOR * self.request.auditor_count)
         return super().advance_vote()
+
+    def add_answer(self, validator: int, entry: ReportEntry | SumEntry) -> None:
+        """Also note whether the answer is a copy."""
+        super().add_answer(validator, entry)
+        dispute = self.request and self.request.dispute
+        accusations = map(decode_replay, dispute.accusations if dispute else ())
+        if dispute and is_copied_replay(self.rows[validator], accusations):
+            assert isinstance(entry, ReportEntry)
+            self._copies[validator] = entry.message
 
     def extend_draws(self, draw_count: int) -> None:
         """Draw within the budget, which can grow later in the round."""
@@ -285,20 +319,26 @@ class Audit(Vote):
         """Return the matching replays, if they are conclusive."""
         if self.result is None or not self.result.is_conclusive:
             return None
-        return AuditEvidence(self.round_number, self.shard, self.build_answers().reports, self.draw)
+        reports, copies = self.build_answers().reports, tuple(self._copies.values())
+        return AuditEvidence(
+            self.round_number, self.shard, reports, self.draw, self._state_seed, copies
+        )
 
     def build_progress(self) -> AuditProgress:
         """Return what the next round continues with. An inconclusive audit starts again."""
         registry, auditors = self.registry, []
         for validator, assigned_ms in self.assigned_ms.items():
             if self.result is None and validator not in registry.suspended:
-                entry = self.entries.get(validator)
+                # A copier is asked again, or else too few validators could be left to end it.
+                entry = None if validator in self._copies else self.entries.get(validator)
                 report = entry.message if isinstance(entry, ReportEntry) else None
                 age_ms = registry.clock_ms - assigned_ms
                 auditors.append(Auditor(registry.keys[validator], age_ms, report))
         if not auditors:
             return AuditProgress()
-        return AuditProgress(tuple(auditors), self.draw, tuple(self._auditor_keys))
+        return AuditProgress(
+            tuple(auditors), self.draw, tuple(self._auditor_keys), self._state_seed
+        )
 
     def _list_order(self) -> list[int]:
         return audit_draws.convert_auditor_order(self._auditor_keys, self.registry.indexes)

@@ -47,7 +47,7 @@ def _iterate_problems(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> 
         yield "the round has no score batch, but evidence other than of audits"
         return
     yield from ScoreChecker(spec, record).iterate_problems()
-    yield from AuditChecker(spec, record).iterate_problems()
+    yield from AuditChecker(pool_id, spec, record).iterate_problems()
     yield from SampleChecker(pool_id, spec, record).iterate_problems()
     yield from _TotalsChecker(spec, record).iterate_problems(pool_id)
 

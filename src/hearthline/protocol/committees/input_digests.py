@@ -8,15 +8,17 @@ from collections.abc import Iterable, Sequence
 
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.messages import SumClaim
-from hearthline.protocol.crypto import Digest, hash_tagged
+from hearthline.protocol.crypto import Digest, Seed, hash_tagged
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
 from hearthline.protocol.shards import Shard
 
 
-def compute_audit_input_digest(round_number: int, shard: Shard) -> Digest:
+def compute_audit_input_digest(
+    round_number: int, shard: Shard, state_seed: Seed | None = None
+) -> Digest:
     """Return the input digest of an audit, which is the same in every round that it lasts."""
-    return hash_tagged("audit-subject", round_number, shard)
+    return hash_tagged("audit-subject", round_number, shard, state_seed)
 
 
 def compute_sum_input_digest(task: tasks.SumTask) -> Digest:
@@ -116,7 +118,7 @@ class FeedState:
     def compute_input_digest(self, input_digests: InputDigests | None, task: tasks.Task) -> Digest:
         """Return the input digest of `task`. Audits and sums need no `input_digests`."""
         if isinstance(task, tasks.AuditTask):
-            return compute_audit_input_digest(task.round_number, task.shard)
+            return compute_audit_input_digest(task.round_number, task.shard, task.state_seed)
         if isinstance(task, tasks.SumTask):
             return compute_sum_input_digest(task)
         assert input_digests is not None

@@ -3,7 +3,7 @@
 import msgspec
 
 from hearthline.protocol.committees.messages import Report, SumClaim
-from hearthline.protocol.crypto import Digest, PublicKey, Signed
+from hearthline.protocol.crypto import Digest, PublicKey, Seed, Signed
 from hearthline.protocol.shards import Shard
 
 
@@ -61,6 +61,7 @@ class AuditProgress(msgspec.Struct, frozen=True):
     auditors: tuple[Auditor, ...] = ()
     draw: AuditDraw | None = None
     order: tuple[PublicKey, ...] = ()  # the validators of that round, in the order of `draw`
+    state_seed: Seed | None = None  # of the `AuditTask`
 
 
 class SampleDispute(msgspec.Struct, frozen=True, array_like=True):
@@ -123,6 +124,8 @@ class AuditEvidence(msgspec.Struct, frozen=True):
     shard: Shard
     reports: tuple[Signed[Report], ...]
     draw: AuditDraw | None = None
+    state_seed: Seed | None = None  # of the `AuditTask`
+    copies: tuple[Signed[Report], ...] = ()  # of the sample's accusations; their keys do not count
 
 
 class SampleEvidence(msgspec.Struct, frozen=True):

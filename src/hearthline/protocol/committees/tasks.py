@@ -141,6 +141,8 @@ class AuditTask(_Event, frozen=True):
     round_number: int
     shard: Shard
     min_delay_ms: int = 0  # from this event to the report, whose time could identify a sample
+    # Of the state's sketch in an audit of an earlier round. None: the seed of the update's sketch.
+    state_seed: Seed | None = None
 
 
 class ReplayAnnounced(_Event, frozen=True):

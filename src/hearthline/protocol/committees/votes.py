@@ -124,6 +124,11 @@ class Vote(OpenTask):
         self._matches: dict[int, set[int]] = {}
         self._counted_state: object = None
 
+    @property
+    def excluded(self) -> Set[int]:
+        """The validators that count neither for nor against any result."""
+        return self.registry.suspended
+
     def advance_vote(self) -> VoteResult | None:
         """Count the answers if anything has changed, and return the result if there is one."""
         if not self.is_open:
@@ -154,10 +159,9 @@ class Vote(OpenTask):
         return self._count_missing_matches(self._find_cluster(), absent)
 
     def _count_missing_matches(self, cluster: list[int], absent: Set[int]) -> int:
-        registry = self.registry
-        match_count = len(cluster) + len(self.awaited - absent)
-        margin = 2 * match_count - len(self.assigned_ms.keys() - registry.suspended)
-        majority = (len(registry.keys) - len(registry.suspended)) // 2 + 1
+        match_count, excluded = len(cluster) + len(self.awaited - absent), self.excluded
+        margin = 2 * match_count - len(self.assigned_ms.keys() - excluded)
+        majority = (len(self.registry.keys) - len(excluded)) // 2 + 1
         return max(0, min(self.get_required_margin(cluster) - margin, majority - match_count))
 
     def get_max_draw_count(self) -> int:
@@ -225,7 +229,8 @@ class Vote(OpenTask):
         return Answers(self.draw_count, reports)
 
     def _list_voters(self) -> list[int]:
-        return [validator for validator in self.rows if validator not in self.registry.suspended]
+        excluded = self.excluded
+        return [validator for validator in self.rows if validator not in excluded]
 
     def _is_split(self, cluster: list[int]) -> bool:
         """Return whether the draws are used up, and the awaited could not complete `cluster`."""
@@ -233,11 +238,9 @@ class Vote(OpenTask):
         return is_drawn and self._count_missing_matches(cluster, frozenset()) > 0
 
     def _find_cluster(self) -> list[int]:
-        """Return the most unsuspended validators whose answers match one of them."""
-        suspended = self.registry.suspended
-        groups = (
-            group - suspended for item, group in self._matches.items() if item not in suspended
-        )
+        """Return the most counted validators whose answers match one of them."""
+        excluded = self.excluded
+        groups = (group - excluded for item, group in self._matches.items() if item not in excluded)
         return sorted(max(groups, key=len, default=()))
 
     def _is_expired(self) -> bool:
