@@ -47,5 +47,5 @@ Not waiting for the disputes of refuted checks would avoid that in half of the r
 ## Copies
 
 Version 4's duplicate rule took only the weight of an exact copy, never its pay, and rescaling evaded it. Its baseline did take pay: while the
-reference's excess was too low for the shard test, the round's own reference updates could set a limit. Without it, open training pays a copy in such rounds, until the
-moving average follows. [A simulation shows it](bugs/open-training-pays-copies.md); how many rounds it affects is not measured.
+reference's excess was too low for the shard test, the round's own reference updates could set a limit. Removing it was a regression, and
+[that part is back](bugs/open-training-pays-copies.md).

@@ -49,7 +49,11 @@ from hearthline.protocol.scoring.decisions import Standing
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rewards import PayInput, compute_worker_rewards
-from hearthline.protocol.scoring.rules import compute_rules, compute_vetted_quota
+from hearthline.protocol.scoring.rules import (
+    compute_excess_limits,
+    compute_rules,
+    compute_vetted_quota,
+)
 from hearthline.protocol.shards import Shard, compute_shard_indexes, derive_shard_seed
 from hearthline.protocol.training.schedule import advance_schedule, choose_step
 
@@ -201,6 +205,12 @@ class StudyRound:
             item.measurement = item.measurement._replace(divergence=0)
 
     def _score_updates(self, outcomes: Sequence[UpdateOutcome], *, is_certified: bool) -> None:
+        samples = (
+            (item.measurement, item.sequence_count)
+            for item in outcomes
+            if item.standing is Standing.REFERENCE and not item.has_false_row
+        )
+        limits = compute_excess_limits(self._network.spec, self.opening, self.rules, samples)
         for item in outcomes:
             result = compute_credit(
                 self.rules,
@@ -210,6 +220,7 @@ class StudyRound:
                 standing=item.standing,
                 verdict=item.verdict,
                 is_certified=is_certified,
+                excess_limits=limits,
             )
             item.zero_reason, item.deferral_reason = result.zero_reason, result.deferral_reason
             item.credit, item.weight = result.credit, result.weight

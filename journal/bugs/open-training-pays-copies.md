@@ -1,8 +1,10 @@
-# Open training pays a copy while the shard test is off
+# Open training paid a copy while the shard test was off
 
-- **Found by:** a comparison with version 4's rules, and then simulated. It is open.
-- **How it shows:** With a reference excess of 0, a copy without any excess is paid, although the round's reference update has a typical one.
-- **Cause:** Limits come from the moving average at the opening. Version 4's baseline could also [set one from the round's own reference updates](../open-screening.md#copies).
-- **Why it is open:** Open training has no audit to defer the pay to. Paying nothing while the test is off would zero all honest updates, and a limit from the round's own
-  updates makes every score wait for theirs, which is the mechanism that version 5 removed.
-- **Test:** `test_open_training_pays_no_copy_that_the_reference_update_distinguishes` in `tests/protocol/test_open_pay_bugs.py`, an expected failure.
+- **Found by:** a comparison with version 4's rules, and then simulated.
+- **How it showed:** With a reference excess of 0, a copy without any excess was paid and merged, although the round's reference update had a typical one.
+- **Cause:** Limits come from the moving average at the opening. Version 4's baseline could also set one from the round's own reference updates. Version 5 removed it,
+  since replayed training defers such pay to an audit, but open training has no audit.
+- **Fix:** Version 4's two excess limits, for pay and for weight, follow from the round's reference updates again. The header has them, and `verify` recomputes them.
+  Unlike in version 4, no score waits for those updates: when one is scored, the earlier leaves are scored again, and the merge is replaced only if a weight changes.
+- **What remains:** If no reference update is revealed, or it has no excess itself, a copy has the measurements of an honest update. Paying nobody would zero all honest keys.
+- **Test:** `tests/protocol/test_excess_limits.py`.

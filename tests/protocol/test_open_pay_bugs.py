@@ -1,16 +1,10 @@
 """Promises about pay that the state machine does not keep yet."""
 
-from unittest import mock
-
 import pytest
-from msgspec.structs import replace
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
 from devtools.simulation import world
-from hearthline.bench.coalition.view import build_typical_measurement
 from hearthline.protocol.training.procedure import TrainingConfig
-from tests.support.certification import get_results
-from tests.support.committees import finish_round
 from tests.support.simulation import create_pool
 
 
@@ -35,32 +29,3 @@ def test_total_budget_covers_a_newcomer_whose_first_update_fails_a_test():
     updates = study.run_round(works).body.updates
     study.run_remaining_audits()
     assert study.sum_vested(keys) == sum(item.reward + item.deferred_reward for item in updates)
-
-
-@pytest.mark.parametrize(
-    "is_shard_test_on",
-    [
-        True,
-        pytest.param(
-            False,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="open-training-pays-copies"
-            ),
-        ),
-    ],
-)
-def test_open_training_pays_no_copy_that_the_reference_update_distinguishes(is_shard_test_on):
-    reference_key, copy_key = keys = world.build_keys("worker", 2)
-    typical = build_typical_measurement(world.REFERENCE)
-    copy_digest = world.compute_update_digest(1, copy_key, "copy")
-
-    def measure_update(digest):
-        return typical._replace(excess=0) if digest == copy_digest else typical
-
-    reference = replace(world.REFERENCE, excess=world.REFERENCE.excess * is_shard_test_on)
-    with mock.patch.multiple(world, REFERENCE=reference, compute_true_measurement=measure_update):
-        training = TrainingConfig(mode="open")
-        pool = create_pool(8, training=training, reference_workers=(reference_key,))
-        pool.start_round(keys, {copy_key: "copy"})
-        results = get_results(finish_round(pool))
-    assert [results[key].reward > 0 for key in keys] == [True, False]

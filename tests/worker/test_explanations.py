@@ -26,7 +26,9 @@ async def explain_outcome(result, rules=RULES, fallback_reason=None):
     connection = Mock(coordinator=AsyncMock())
     connection.coordinator.get_challenge.return_value.rules = rules
     sender = SubmissionSender(connection, None, Mock())
-    return await sender._explain_result(Mock(fallback_reason=fallback_reason), result, None)
+    return await sender._explain_result(
+        Mock(fallback_reason=fallback_reason, excess_limits=None), result, None
+    )
 
 
 @pytest.mark.parametrize("is_deferred", [False, True])

@@ -40,6 +40,7 @@ from hearthline.protocol.scoring.decisions import (
     Standing,
 )
 from hearthline.protocol.scoring.measurements import (
+    ExcessLimits,
     Measurement,
     Reference,
     ScoringRules,
@@ -280,6 +281,7 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     paid_count: int | None = None  # updates with a reward; None in a round before version 5
     deferred_count: int = 0
     fallback_reason: FallbackReason | None = None  # set if that took an eligible update's weight
+    excess_limits: ExcessLimits | None = None  # under open training, while the shard test is off
     jury_count: int
     worker_reward: int
     validator_reward: int

@@ -177,7 +177,7 @@ class SubmissionSender:
             opening = await self._get_opening()
             detail = describe_uplink(len(self._pending.data), opening.parameters)
         else:
-            detail = describe_limit(result, await self._fetch_rules())
+            detail = describe_limit(result, header, await self._fetch_rules())
         return result.zero_reason, f"{explain_zero(result.zero_reason)} {detail}".strip()
 
     async def _explain_credit(

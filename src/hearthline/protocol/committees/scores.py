@@ -14,8 +14,10 @@ from hearthline.protocol.committees.row_repeats import FailedRowChecks
 from hearthline.protocol.committees.sums import SumAssigner
 from hearthline.protocol.committees.waves import Waves
 from hearthline.protocol.scoring.credit import Credit, compute_credit
-from hearthline.protocol.scoring.decisions import ReplayVerdict
-from hearthline.protocol.scoring.measurements import Measurement
+from hearthline.protocol.scoring.decisions import ReplayVerdict, Standing
+from hearthline.protocol.scoring.measurements import ExcessLimits, Measurement
+from hearthline.protocol.scoring.reference import Sample
+from hearthline.protocol.scoring.rules import compute_excess_limits
 
 
 class ScoredUpdate(msgspec.Struct, frozen=True, gc=False):
@@ -32,8 +34,8 @@ class ScoredUpdate(msgspec.Struct, frozen=True, gc=False):
 class Scores:
     """Fixes a leaf's weights when it locks, as if the round were certified.
 
-    A later fallback replaces the merge with one of the few updates that keep their weight. A false
-    row that is found later changes only pay.
+    A later fallback replaces the merge with one of the few updates that keep their weight. So do
+    new `excess_limits` that change a weight. A false row that is found later changes only pay.
     """
 
     def __init__(
@@ -43,6 +45,8 @@ class Scores:
         self.updates: dict[int, ScoredUpdate] = {}
         self.waiting_ms: dict[Leaf, int] = {}  # since when each locked leaf awaits its weights
         self.divergence_votes = DivergenceVotes(context)
+        self.excess_limits: ExcessLimits | None = None
+        self._reference_samples: list[Sample] = []  # of the scored leaves
         self._context = context
         self._replays = replays
         self._waves = waves
@@ -124,7 +128,29 @@ class Scores:
         elif leaf.failed_checks:
             self._accused_leaves[leaf.leaf_index] = (leaf, leaf.failed_checks)
         self._score_leaf(leaf)
-        self._fix_weights(leaf)
+        if self._update_excess_limits(leaf):
+            self._replace_merge()
+        else:
+            self._fix_weights(leaf)
+
+    def _update_excess_limits(self, leaf: Leaf) -> bool:
+        """Apply the reference updates of the scored `leaf`; return if a fixed weight changes."""
+        registry, rules = self._context.registry, self._context.rules
+        for update in leaf.updates:
+            scored = self.updates[update.update_index]
+            if update.standing is Standing.REFERENCE and not scored.has_false_row:
+                assert scored.measurement is not None
+                self._reference_samples.append((scored.measurement, update.shard.sequence_count))
+        samples = self._reference_samples
+        limits = compute_excess_limits(registry.spec, registry.opening, rules, samples)
+        if limits == self.excess_limits:
+            return False
+        self.excess_limits = limits
+        indexes = self.updates.keys() - set(leaf.update_indexes)
+        weights = {index: self.updates[index].result.weight for index in indexes}
+        for item in self._scored_leaves:
+            self._score_leaf(item)
+        return any(self.updates[index].result.weight != weights[index] for index in indexes)
 
     def _score_leaf(self, leaf: Leaf) -> None:
         rows = leaf.failed_checks.list_accused_rows() if leaf.failed_checks else {}
@@ -158,6 +184,7 @@ class Scores:
             verdict=verdict,
             is_certified=self._is_certified,
             has_accused_row=has_accused_row,
+            excess_limits=self.excess_limits,
         )
         return ScoredUpdate(
             result, item.measurement, has_false_row, scorers, verdict, has_accused_row
@@ -186,6 +213,9 @@ class Scores:
         if not self._is_certified or self._replays.fallback_reason is None:
             return
         self._is_certified = False
+        self._replace_merge()
+
+    def _replace_merge(self) -> None:
         self.merge.close_sums()
         self.merge = RangeMerge(self._assigner, self.merge.inputs.version + 1)
         leaves = self._waves.leaves

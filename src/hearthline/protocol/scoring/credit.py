@@ -8,6 +8,8 @@ from math import isqrt
 
 import msgspec
 
+from msgspec.structs import replace
+
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
 from hearthline.protocol.scoring.decisions import (
     DeferralReason,
@@ -17,6 +19,7 @@ from hearthline.protocol.scoring.decisions import (
 )
 from hearthline.protocol.scoring.measurements import (
     NORM_LIMIT_PERCENT,
+    ExcessLimits,
     Measurement,
     ScoringRules,
     ZeroReason,
@@ -113,6 +116,24 @@ def find_failed_test(
     return None if has_gain else DeferralReason.NO_GAIN
 
 
+def _compute_open_credit(
+    rules: ScoringRules, limits: ExcessLimits | None, measurement: Measurement, sequence_count: int
+) -> Credit:
+    """Score an update of open training that has passed the tests of `rules`."""
+
+    def is_below(min_excess: int | None) -> bool:
+        changed = replace(rules, min_excess=min_excess)
+        limit = compute_min_excess(changed, measurement, max(1, sequence_count))
+        return limit is not None and measurement.excess < limit
+
+    if limits and is_below(limits.min_excess):
+        return Credit(ZeroReason.NOT_FROM_SHARD)
+    credit = _limit_gain(rules, smooth_gain(measurement.gain, rules.gain_margin), sequence_count)
+    if limits and is_below(limits.min_weighted_excess):
+        return Credit(None, credit, no_weight_reason=NoWeightReason.LOW_EXCESS)
+    return Credit(None, credit, -(-credit * MAX_WEIGHT // rules.max_credit))
+
+
 def find_no_weight_reason(
     standing: Standing, verdict: ReplayVerdict | None, *, is_certified: bool, requires_replay: bool
 ) -> NoWeightReason | None:
@@ -138,6 +159,7 @@ def compute_credit(
     verdict: ReplayVerdict | None,
     is_certified: bool,
     has_accused_row: bool = False,
+    excess_limits: ExcessLimits | None = None,
 ) -> Credit:
     """Score one update. A replay that reproduces it overrides the statistical tests."""
     if not 0 <= measurement.norm <= rules.max_update_norm:
@@ -149,8 +171,7 @@ def compute_credit(
     if rules.is_training_open:
         if deferral_reason is not None:
             return Credit(_OPEN_ZERO_REASONS[deferral_reason])
-        credit = _limit_gain(rules, gain, sequence_count)
-        return Credit(None, credit, -(-credit * MAX_WEIGHT // rules.max_credit))
+        return _compute_open_credit(rules, excess_limits, measurement, sequence_count)
     if verdict in _REPRODUCED:
         deferral_reason = None
     elif verdict and verdict.is_contradicted:

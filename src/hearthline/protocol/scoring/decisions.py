@@ -64,6 +64,7 @@ class NoWeightReason(StrEnum):
     UNCONFIRMED = "unconfirmed"
     FALLBACK = "fallback"
     PARTIAL_SHARD = "partial_shard"
+    LOW_EXCESS = "low_excess"
     NO_GAIN = "no_gain"
 
 

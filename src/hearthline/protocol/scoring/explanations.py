@@ -1,5 +1,7 @@
 """The sentences with which workers and operators are told a decision."""
 
+from msgspec.structs import replace
+
 from hearthline.protocol.records import RoundHeader, UpdateResult
 from hearthline.protocol.scoring.credit import NOISE_RATIO, compute_min_excess
 from hearthline.protocol.scoring.decisions import DeferralReason, FallbackReason, NoWeightReason
@@ -48,6 +50,9 @@ _NO_WEIGHTS = {
     NoWeightReason.FALLBACK: "The round merged only its replayed and its reference updates.",
     NoWeightReason.PARTIAL_SHARD: (
         "The update covers part of its shard, which this round merged only after a replay."
+    ),
+    NoWeightReason.LOW_EXCESS: (
+        "The update's excess gain on its shard is under about half of the reference updates'."
     ),
     NoWeightReason.NO_GAIN: "The update does not lower the loss on the round's held-out batches.",
 }
@@ -98,7 +103,7 @@ def describe_fallback(header: RoundHeader) -> str | None:
     return text
 
 
-def describe_limit(result: UpdateResult, rules: ScoringRules) -> str:
+def describe_limit(result: UpdateResult, header: RoundHeader | None, rules: ScoringRules) -> str:
     """Return the measured value that zeroed or deferred `result`, beside its limit, if any."""
     reason, measurement = result.zero_reason or result.deferral_reason, result.measurement
     if reason is None or measurement is None:
@@ -117,6 +122,8 @@ def describe_limit(result: UpdateResult, rules: ScoringRules) -> str:
         row_gain = (measurement.gain + measurement.excess) / LOSS_SCALE
         limit = rules.reference_credit / NOISE_RATIO / LOSS_SCALE
         return f"Measured gain on the shard: {row_gain:g} (minimum {limit:g})."
+    if header and header.excess_limits:
+        rules = replace(rules, min_excess=header.excess_limits.min_excess)
     minimum = compute_min_excess(rules, measurement, result.commit.body.sequence_count)
     is_shard_test = reason is ZeroReason.NOT_FROM_SHARD or reason is DeferralReason.NOT_FROM_SHARD
     if is_shard_test and minimum is not None and measurement.excess < minimum:
@@ -130,7 +137,7 @@ def explain_result(result: UpdateResult, header: RoundHeader, rules: ScoringRule
 
     With `rules`, the text has the measured value and its limit.
     """
-    detail = describe_limit(result, rules) if rules else ""
+    detail = describe_limit(result, header, rules) if rules else ""
     if result.zero_reason:
         return f"{explain_zero(result.zero_reason)} {detail}".strip()
     sentences = []

@@ -96,6 +96,13 @@ class Reference(msgspec.Struct, frozen=True, kw_only=True):
     added_segment_count: int = 0
 
 
+class ExcessLimits(msgspec.Struct, frozen=True):
+    """The shard test that a round's own reference updates set, if `ScoringRules` has none."""
+
+    min_excess: int | None  # for pay; None if an honest update might not have that much
+    min_weighted_excess: int
+
+
 class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     """How the updates of one round are measured, scored and paid."""
 

@@ -5,6 +5,7 @@ which anyone can inflate, only divides the tokens of the slice and of the row ch
 floor. That floor is a whole row per member. Other updates cost no model pass.
 """
 
+from collections.abc import Iterable
 from math import isqrt
 from typing import NamedTuple
 
@@ -25,12 +26,18 @@ from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     LOSS_SCALE,
     MIN_SEQUENCE_COUNT,
+    ExcessLimits,
     Measurement,
     Reference,
     RowCheck,
     ScoringRules,
 )
-from hearthline.protocol.scoring.reference import has_unmeasured_data, relax_reference
+from hearthline.protocol.scoring.reference import (
+    Sample,
+    has_unmeasured_data,
+    relax_reference,
+    summarize_samples,
+)
 
 LOSS_TOLERANCE = 100_000  # of a loss vote, unless the model's rounding error needs more
 MAX_WEIGHT_PERCENT = 125  # of a typical credit; it multiplies the bound on false weight
@@ -188,6 +195,29 @@ def choose_excess_limit(reference: Reference, row_count: int, held_out_count: in
     return limit if limit > error else None
 
 
+def compute_excess_limits(
+    spec: ModelSpec, opening: RoundOpening, rules: ScoringRules, samples: Iterable[Sample]
+) -> ExcessLimits | None:
+    """Return the limits that follow from the round's reference updates without a false row.
+
+    Only open training needs them, since it cannot defer pay while `rules` has no shard test.
+    """
+    if not rules.is_training_open or rules.min_excess is not None:
+        return None
+    samples = [
+        (row, count)
+        for row, count in samples
+        if 0 < row.norm <= rules.max_update_norm and 4 * count >= 3 * rules.reference_sequence_count
+    ]
+    if not samples:
+        return None
+    typical = summarize_samples(opening.reference, samples)
+    counts = (typical.sequence_count, rules.gradient_batch_count * spec.batch_sequence_count)
+    if typical.excess <= compute_excess_error(typical, *counts):
+        return None
+    return ExcessLimits(choose_excess_limit(typical, *counts), typical.excess // 2)
+
+
 def list_scoring_warnings(spec: ModelSpec, opening: RoundOpening) -> list[str]:
     """Return what an operator should know about the limits of the round of `opening`."""
     warnings = []
@@ -199,7 +229,8 @@ def list_scoring_warnings(spec: ModelSpec, opening: RoundOpening) -> list[str]:
     if compute_rules(spec, opening, 0).min_excess is None:
         warnings.append(
             "the statistical shard test is off, because honest updates are not known to pass it; "
-            "under replayed training, the pay of keys that are not vetted is deferred"
+            "under replayed training, the pay of keys that are not vetted is deferred, and under "
+            "open training, only the round's own updates of reference_workers can set a limit"
         )
     return warnings
 

@@ -1,0 +1,111 @@
+"""Under open training, the round's own reference updates replace a shard test that is off."""
+
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from devtools.simulation import world
+from devtools.simulation.histories import list_problems
+from hearthline.bench.coalition.view import build_typical_measurement
+from hearthline.protocol.committees.leaves import Leaf
+from hearthline.protocol.scoring.decisions import NoWeightReason
+from hearthline.protocol.scoring.explanations import explain_result
+from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.training.procedure import TrainingConfig
+from tests.support.certification import get_results
+from tests.support.committees import (
+    finish_round,
+    get_answered_task,
+    hold_entries,
+    release_entries,
+    run_until,
+)
+from tests.support.operations import sign_record
+from tests.support.simulation import create_pool
+
+REFERENCE_KEY, COPY_KEY, *HONEST_KEYS = KEYS = world.build_keys("worker", 30)
+TYPICAL = build_typical_measurement(world.REFERENCE)
+
+
+def score_reference_last(pool):
+    def is_about_reference(entry):
+        leaf = get_answered_task(pool, entry)
+        return isinstance(leaf, Leaf) and KEYS.index(REFERENCE_KEY) in leaf.update_indexes
+
+    held, attempt = hold_entries(pool, is_about_reference), pool.machine.committees.attempt
+    run_until(pool, lambda: len(attempt.updates) > 2 and KEYS.index(COPY_KEY) in attempt.updates)
+    assert attempt.updates[KEYS.index(COPY_KEY)].result.weight
+    release_entries(pool, held)
+
+
+def run_open_round(keys=KEYS, *, is_shard_test_on=False, honest=TYPICAL, is_late=False, **options):
+    """Return a pool and a round with one copy."""
+    copy_digest = world.compute_update_digest(1, COPY_KEY, "copy")
+
+    def measure_update(digest):
+        return honest._replace(excess=0) if digest == copy_digest else honest
+
+    reference = replace(world.REFERENCE, excess=world.REFERENCE.excess * is_shard_test_on)
+    with mock.patch.multiple(world, REFERENCE=reference, compute_true_measurement=measure_update):
+        training = TrainingConfig(mode="open")
+        pool = create_pool(8, training=training, reference_workers=(REFERENCE_KEY,))
+        pool.reserve_slots(keys)
+        pool.submit_updates(keys, {COPY_KEY: "copy"}, **options)
+        if is_late:
+            score_reference_last(pool)
+        record = finish_round(pool)
+    assert list_problems(pool.genesis_json, [record]) == []
+    return pool, record
+
+
+@pytest.mark.parametrize("is_shard_test_on", [True, False])
+def test_open_training_pays_no_copy_that_the_reference_update_distinguishes(is_shard_test_on):
+    _, record = run_open_round(KEYS[:2], is_shard_test_on=is_shard_test_on)
+    results = get_results(record)
+    assert [results[key].reward > 0 for key in KEYS[:2]] == [True, False]
+    assert (record.header.excess_limits is None) == is_shard_test_on
+    text = explain_result(results[COPY_KEY], record.header, record.body.challenge.rules)
+    assert "Measured excess gain on the shard: 0 (minimum" in text
+
+
+def test_late_reference_update_removes_a_copy_from_the_merge():
+    results = get_results(run_open_round(is_late=True)[1])
+    assert (results[COPY_KEY].zero_reason, results[COPY_KEY].weight) == (
+        ZeroReason.NOT_FROM_SHARD,
+        0,
+    )
+    assert all(results[key].weight and results[key].reward for key in HONEST_KEYS)
+
+
+def test_excess_near_its_standard_error_takes_only_the_weight_of_a_copy():
+    _, record = run_open_round(honest=TYPICAL._replace(spread=4 * TYPICAL.excess))
+    results = get_results(record)
+    assert record.header.excess_limits.min_excess is None
+    assert results[COPY_KEY].no_weight_reason is NoWeightReason.LOW_EXCESS
+    assert all(results[key].weight and results[key].reward for key in HONEST_KEYS)
+
+
+@pytest.mark.parametrize(
+    "options",
+    [
+        {"honest": TYPICAL._replace(excess=0)},
+        {"unrevealed": [REFERENCE_KEY]},
+        {"sequence_counts": {REFERENCE_KEY: 8}},
+    ],
+    ids=["no excess", "unrevealed", "partial"],
+)
+def test_copy_is_paid_unless_a_full_reference_update_has_an_excess(options):
+    """This is a limit of open training: nothing then distinguishes a copy."""
+    _, record = run_open_round(**options)
+    assert record.header.excess_limits is None
+    assert all(get_results(record)[key].reward for key in (COPY_KEY, *HONEST_KEYS))
+
+
+@pytest.mark.parametrize("min_excess", [None, 1])
+def test_verify_recomputes_the_limits(min_excess):
+    pool, record = run_open_round()
+    limits = min_excess and replace(record.header.excess_limits, min_excess=min_excess)
+    record = replace(record, header=replace(record.header, excess_limits=limits))
+    record = sign_record(record, pool.secret, pool.machine.pool_id)
+    assert "excess_limits" in " ".join(list_problems(pool.genesis_json, [record]))
