@@ -7,6 +7,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 
 - [One live protocol version, and frozen earlier ones](frozen-versions.md)
 - [Storage nodes close deadlines with their own reports](window-closing.md)
+- [Allowances for uploads that storage delayed](upload-allowances.md)
 - [Warning about a site whose loss stops the pool](site-warnings.md)
 - [Timing minority faults against a control](fault-table.md)
 - [A restore from the log's archive](log-archive.md)

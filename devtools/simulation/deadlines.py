@@ -5,6 +5,7 @@ Only the network, the disks and the log are models. They advance in steps.
 
 import asyncio
 import contextlib
+import math
 import random
 from collections.abc import Mapping, Sequence
 from typing import NamedTuple, get_args
@@ -12,9 +13,16 @@ from typing import NamedTuple, get_args
 from msgspec.structs import replace
 
 from devtools.simulation import world
-from devtools.simulation.storage_nodes import STEP_MS, Message, NodeAction, SimulatedNode
+from devtools.simulation.storage_nodes import (
+    STEP_MS,
+    UPDATE_SIZE,
+    Message,
+    NodeAction,
+    SimulatedNode,
+)
 from devtools.simulation.virtual_time import run_in_virtual_time
 from devtools.simulation.workers import SimulatedWorker
+from hearthline.client.transfer_rates import SLOWDOWN_FACTOR
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import Refusal, RefusedError
@@ -33,6 +41,7 @@ _REACHABLE_PEERS: dict[NodeAction | None, tuple[NodeAction | None, ...]] = {
 }
 _COPY_MS = 300
 _PROBE_MS = 1400  # from a node's first missed heartbeat until the writer has probed its port
+_LINK_PROBE_MS = 5000  # between the probes of a link, and between their reports
 
 
 class Fault(NamedTuple):
@@ -56,7 +65,7 @@ class WindowSimulation:
     """One round with a worker for each `(commit lead, reveal lead)` in `leads_ms`.
 
     A reveal needs a worker's whole uplink for `upload_ms`. A node in `max_shares` receives at
-    only that part of an uplink's rate.
+    only that part of an uplink's rate, during `slow_span_ms`; its link probes get the same rate.
     """
 
     def __init__(
@@ -68,6 +77,7 @@ class WindowSimulation:
         seed: int = 0,
         upload_ms: int = 0,
         max_shares: Mapping[str, float] | None = None,
+        slow_span_ms: entries.Interval = (0, MAX_ROUND_MS),
     ) -> None:
         keys, self._rng = world.build_keys("worker", len(leads_ms)), random.Random(seed)
         self._parameters = replace(parameters, reference_workers=tuple(keys))
@@ -82,7 +92,7 @@ class WindowSimulation:
         machine.apply_batch(entries.Batch(0, [*reservations]))
         self._status, self._faults, self._now_ms = machine.get_status(), faults, 0
         self._published, self._upload_ms = opening.deadlines, upload_ms
-        self._max_shares = max_shares or {}
+        self._max_shares, self._slow_span_ms = max_shares or {}, slow_span_ms
         self._nodes = {name: SimulatedNode(name, self._status, parameters) for name in names}
         self._commits: dict[PublicKey, Message] = {}
         self._reveals: dict[PublicKey, Message] = {}
@@ -134,11 +144,25 @@ class WindowSimulation:
         actions = {fault.target: fault.action for fault in faults}
         for node in self._nodes.values():
             node.action = actions.get(node.name)
+        is_slow = self._slow_span_ms[0] <= self._now_ms < self._slow_span_ms[1]
+        max_shares = self._max_shares if is_slow else {}
         for worker in workers:
-            worker.advance_transfers(self._max_shares)
+            worker.advance_transfers(max_shares)
+        reports = self._probe_links(max_shares) if self._now_ms % _LINK_PROBE_MS == 0 else []
         for node in self._nodes.values():
             self._run_node(node)
-        return LOG not in actions and self._append_batch()
+        return LOG not in actions and self._append_batch(reports)
+
+    def _probe_links(self, max_shares: Mapping[str, float]) -> list[entries.Entry]:
+        reports: list[entries.Entry] = []
+        for name in self._max_shares:
+            share, node = max_shares.get(name, 1), self._nodes[name]
+            bytes_per_s = 1000 * share * UPDATE_SIZE / max(1, self._upload_ms)
+            is_congested = share * SLOWDOWN_FACTOR < 1
+            node.link_bytes_per_s = bytes_per_s if is_congested else math.inf
+            if node.reaches_log:
+                reports.append(entries.SlowLinksEntry(name, (), is_congested=is_congested))
+        return reports
 
     def _run_node(self, node: SimulatedNode) -> None:
         node.process_answers(self._status, self._now_ms)
@@ -160,7 +184,7 @@ class WindowSimulation:
         actions = _REACHABLE_PEERS.get(node.action, (None, "log_cut"))
         return [peer for peer in self._nodes.values() if peer is node or peer.action in actions]
 
-    def _append_batch(self) -> bool:
+    def _append_batch(self, reports: Sequence[entries.Entry]) -> bool:
         """Log what has reached the writer, and return whether that seals the round."""
         machine, health = self.machine, self.machine.pool.storage_health
         quorum = compute_write_quorum(self._parameters.replica_count, len(self._nodes))
@@ -178,7 +202,7 @@ class WindowSimulation:
             for node in self._nodes.values()
             for _ in range(len(node.unsent) * node.reaches_log)
         ]
-        batch += [heartbeat.entry for _, heartbeat in heartbeats]
+        batch += [*(heartbeat.entry for _, heartbeat in heartbeats), *reports]
         batch += [
             entries.StorageStopped(name)
             for name in health.get_down_nodes(_PROBE_MS)

@@ -1,6 +1,7 @@
 """A simulated storage node: the real `HeartbeatPlanner`, and a model of its sockets."""
 
 import asyncio
+import math
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -11,6 +12,7 @@ from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase, Status
 from hearthline.protocol.rounds.storage_health import compute_connection_timeout_ms
+from hearthline.storage.allowances import UploadTick
 from hearthline.storage.closing import Heartbeat, HeartbeatPlanner, Tick
 
 STEP_MS = 100
@@ -64,6 +66,7 @@ class SimulatedNode:
         self.name, self.status = name, status
         self.planner = HeartbeatPlanner(name)
         self.action: NodeAction | None = None
+        self.link_bytes_per_s = math.inf  # of its probes, once it has found that they lag
         self.requests: list[Request] = []
         self.arrivals_ms: dict[Message, int] = {}  # of complete messages that are not logged
         self.unsent: list[Heartbeat] = []
@@ -105,7 +108,8 @@ class SimulatedNode:
             if message and (self.action == "disk" or not self._acknowledged_ms):
                 request.is_decided, request.refusal = True, _UNAVAILABLE
             if message and not request.is_decided and request.missing_size <= 0:
-                self.arrivals_ms.setdefault(message, now_ms)
+                stamp_ms = self.planner.allowances.stamp_reveal((1, message.key), now_ms)
+                self.arrivals_ms.setdefault(message, stamp_ms)
             if not self.is_running:
                 continue
             if message is None:
@@ -144,8 +148,19 @@ class SimulatedNode:
         deadline_ms = status.commit_deadline_ms if is_commit else status.reveal_deadline_ms
         pool_ms = now_ms if self._acknowledged_ms else 0
         state = (1, status.phase, deadline_ms, self._parameters, self.action != "disk")
-        if heartbeat := planner.process_tick(Tick(now_ms, self._cpu_ms, pool_ms, now_ms, *state)):
+        tick = Tick(now_ms, self._cpu_ms, pool_ms, now_ms, *state, self._read_uploads())
+        if heartbeat := planner.process_tick(tick):
             self.unsent.append(heartbeat)
+
+    def _read_uploads(self) -> UploadTick:
+        sizes = {
+            (1, item.key): int(UPDATE_SIZE - item.missing_size)
+            for item in self.requests
+            if 0 < item.missing_size < UPDATE_SIZE
+        }
+        is_congested = self.name in self.status.congested_storage_nodes
+        link_bytes_per_s = self.link_bytes_per_s if is_congested else math.inf
+        return UploadTick(sizes, self.status.upload_grace_ms, link_bytes_per_s)
 
     def _get_upload_state(self, key: PublicKey, now_ms: int) -> UploadState:
         missing_sizes = [
@@ -158,4 +173,6 @@ class SimulatedNode:
         timeout_ms = compute_connection_timeout_ms(self._parameters)
         is_connected = 0 < self._acknowledged_ms > now_ms - timeout_ms
         remaining_ms = max(0, self.status.reveal_deadline_ms - now_ms) * bool(self._acknowledged_ms)
-        return UploadState(int(offset), bool(missing_sizes), is_connected, remaining_ms)
+        has_allowance = self.planner.allowances.is_delayed_by_link((1, key))
+        is_active = bool(missing_sizes)
+        return UploadState(int(offset), is_active, is_connected, remaining_ms, 0, has_allowance)

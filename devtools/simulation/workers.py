@@ -60,6 +60,7 @@ class SimulatedWorker(HomeTransport):
             request.missing_size -= size
             if node.is_running:
                 node.planner.record_worker_contact()
+                node.planner.allowances.record_bytes(round(size))
 
     async def _refresh_nodes(self) -> None:
         """The nodes never change."""

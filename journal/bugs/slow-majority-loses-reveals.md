@@ -5,18 +5,18 @@
   refused as late, four of them sent before send-by. No deadline moved, and no node was named. In the next round, those keys were paid but not merged.
   At 0.05 Mbit/s, with updates of 0.55 MB, the deadline moved and all counted.
 - **Cause:** A node reports an interruption only when nothing reaches it. Link probes name only a minority, and no deadline rule uses them.
-- **Open:** Slow workers give a node the same arrivals. The probes between nodes tell the two apart, and no slow upload can make them lag. But all probes also lag
+- **Difficulty:** Slow workers give a node the same arrivals. The probes between nodes tell the two apart, and no slow upload can make them lag. But all probes also lag
   if only the uplinks or the routes between nodes are slow, or if `storage_bytes_per_s` is over eight times too high. Uploads may then arrive in time.
 - **Failed attempts:** In the simulator, every node reported lagging probes as an interruption, from 2 s into a window of 20 s. The simulator has no probes, so that report was
   scripted. Six reveals started 15 s before the deadline, and three 1 s after it:
 
   | Rule | An upload needs 25 s | 100 s | 1 s, although the probes lag |
   |---|---|---|---|
-  | None, as now | 6 lost | not run | Correct |
+  | None | 6 lost | not run | Correct |
   | An interruption while the probes lag | No seal in 600 s | not run | No seal in 600 s |
   | The same, for at most one window | Correct, with an extension of 21.8 s | 6 lost | **3 late reveals counted** |
 
   The last rule pays late reveals in an outage that keeps no upload from arriving, and a wrong parameter would do so in every round.
-- **Not built:** A node whose probes lag could let uploads that began by send-by finish after the deadline. No deadline would move, but a sender that withholds its last byte
-  would count in the same cases. A sound rule must show that this node's downlink delayed those uploads, and must still end the round if the links never recover.
-- **Test:** `tests/protocol/test_simulated_deadlines.py::test_slow_links_of_all_storage_nodes_lose_no_early_reveal`, which is expected to fail.
+- **Fix:** No deadline moves. An upload that began by send-by gets an [allowance](../upload-allowances.md) for the time in which its node's link was the bottleneck.
+- **Tests:** the tests of slow links in `tests/protocol/test_simulated_deadlines.py`, `tests/storage/test_allowances.py`, and
+  `tests/storage/test_link_probes.py::test_congested_links_let_only_an_early_upload_end_past_the_deadline`

@@ -13,7 +13,7 @@ from devtools.simulation.deadlines import (
     list_node_names,
 )
 from hearthline.protocol.rounds.outages import merge_intervals
-from hearthline.protocol.rounds.windows import MAX_RETRY_PERIODS
+from hearthline.protocol.rounds.windows import MAX_ALLOWANCE_MS, MAX_RETRY_PERIODS
 from tests.support.simulation import fit_parameters
 
 WINDOW_MS, FAILOVER_MS = 20_000, 5000
@@ -22,6 +22,15 @@ PARAMETERS = fit_parameters(4, commit_window_ms=WINDOW_MS, reveal_window_ms=WIND
 LEADS_MS = [(lead_ms, lead_ms) for lead_ms in (9000, 6000, *[FAILOVER_MS] * 4, 3000, 1000, 300)]
 LEADS_MS += [(9000, -1000), (9000, -200), (-1000, 9000)]
 NAMES = list_node_names(9)
+
+
+class SimulationWithClient(WindowSimulation):
+    """A client reaches the first node in any cut."""
+
+    def _run_node(self, node):
+        if node.name == NAMES[0]:
+            node.planner.record_worker_contact()
+        super()._run_node(node)
 
 
 def run_round(faults, node_count=9, seed=0, parameters=PARAMETERS):
@@ -79,13 +88,9 @@ def test_cut_between_storage_and_a_running_log_leaves_late_reveals_late(count, s
         (2000, 10_000),
         (500, 10_000),
         (0, 10_000),
-        pytest.param(
-            17_000,
-            5000,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="it looks like a cut from the workers"
-            ),
-        ),
+        (17_000, 5000),
+        (17_000, 11_000),
+        (10_000, 4000),
     ],
 )
 def test_short_or_late_cut_from_the_log_moves_no_deadline_if_most_are_late(lead_ms, duration_ms):
@@ -105,12 +110,6 @@ def test_cut_from_the_log_in_the_commit_window_does_not_repeat_the_reveal_window
 
 @pytest.mark.parametrize("lead_ms", [12_000, FAILOVER_MS + 100])
 def test_client_inside_a_cut_does_not_hide_it_from_most_workers(lead_ms):
-    class SimulationWithClient(WindowSimulation):
-        def _run_node(self, node):
-            if node.name == NAMES[0]:
-                node.planner.record_worker_contact()
-            super()._run_node(node)
-
     span_ms = (DEADLINE_MS - lead_ms, DEADLINE_MS + 10_000)
     faults = [Fault("cut", name, *span_ms) for name in NAMES]
     result = SimulationWithClient(PARAMETERS, 9, faults, LEADS_MS).run_until_seal()
@@ -145,12 +144,66 @@ def test_outage_of_a_majority_loses_no_reveal(action, has_log):
     assert count_lost_reveals(run_round(faults)) == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like slow workers")
 def test_slow_links_of_all_storage_nodes_lose_no_early_reveal():
     """An upload of 1 s then needs 25 s, while heartbeats pass."""
     options = {"upload_ms": 1000, "max_shares": dict.fromkeys(NAMES, 0.04)}
     simulation = WindowSimulation(PARAMETERS, 9, [], [(9000, 15_000)] * 6, **options)
     assert count_lost_reveals(simulation.run_until_seal()) == 0
+
+
+@pytest.mark.parametrize(
+    ("slow_count", "share", "slow_span_ms"),
+    [
+        pytest.param(9, 0.04, (0, MAX_ROUND_MS), id="25-s"),
+        pytest.param(9, 0.01, (0, MAX_ROUND_MS), id="100-s"),
+        pytest.param(9, 0.01, (DEADLINE_MS - 15_100, DEADLINE_MS + 30_000), id="recovery"),
+        pytest.param(9, 0.01, (DEADLINE_MS - 15_100, DEADLINE_MS - 500), id="early-recovery"),
+        pytest.param(7, 0.01, (0, MAX_ROUND_MS), id="majority"),
+    ],
+)
+def test_slow_links_lose_no_early_reveal_and_leave_late_ones_late(slow_count, share, slow_span_ms):
+    leads_ms = [(9000, 15_000)] * 6 + [(9000, FAILOVER_MS)] * 3 + [(9000, -1000)] * 3
+    shares = dict.fromkeys(NAMES[:slow_count], share)
+    result = WindowSimulation(
+        PARAMETERS, 9, [], leads_ms, upload_ms=1000, max_shares=shares, slow_span_ms=slow_span_ms
+    ).run_until_seal()
+    assert (count_lost_reveals(result), count_late_receipts(result)) == (0, 0)
+    assert result.status.extension_ms == 0
+
+
+def test_round_ends_although_slow_links_never_deliver():
+    options = {"upload_ms": 1000, "max_shares": dict.fromkeys(NAMES, 0.0005)}
+    simulation = WindowSimulation(PARAMETERS, 9, [], [(9000, 15_000)] * 6, **options)
+    assert simulation.run_until_seal().status.now_ms <= DEADLINE_MS + MAX_ALLOWANCE_MS + 1000
+
+
+@pytest.mark.parametrize("slow_count", [0, 4])
+def test_slow_worker_does_not_delay_the_seal_unless_most_links_are_slow(slow_count):
+    options = {"upload_ms": 60_000, "max_shares": dict.fromkeys(NAMES[:slow_count], 0.1)}
+    result = WindowSimulation(PARAMETERS, 9, [], [(9000, 15_000)] * 9, **options).run_until_seal()
+    assert result.status.now_ms <= DEADLINE_MS + 500 and not result.status.reveal_count
+
+
+@pytest.mark.parametrize("has_client_inside", [False, True])
+@pytest.mark.parametrize("duration_ms", [5000, 11_000])
+def test_early_cut_from_the_workers_loses_no_long_upload_and_leaves_late_ones_late(
+    duration_ms, has_client_inside
+):
+    """Each upload needs 17 of the window's 20 s."""
+    faults = [Fault("cut", name, 23_000, 23_000 + duration_ms) for name in NAMES]
+    leads_ms = [(9000, 19_000)] * 6 + [(9000, -1000)] * 2
+    simulation_class = SimulationWithClient if has_client_inside else WindowSimulation
+    result = simulation_class(PARAMETERS, 9, faults, leads_ms, upload_ms=17_000).run_until_seal()
+    assert (count_lost_reveals(result), count_late_receipts(result)) == (0, 0)
+
+
+def test_early_cut_from_the_workers_loses_no_long_upload_among_short_ones():
+    """Most reveals are logged before the cut, so only the nodes' reports show it."""
+    parameters = fit_parameters(4, commit_window_ms=WINDOW_MS, reveal_window_ms=30_000)
+    faults = [Fault("cut", name, 36_000, 44_000) for name in NAMES]
+    leads_ms = [(9000, 29_000)] * 6 + [(9000, 16_000)] * 2
+    result = WindowSimulation(parameters, 9, faults, leads_ms, upload_ms=12_000).run_until_seal()
+    assert (result.status.extension_ms, count_lost_reveals(result)) == (0, 0)
 
 
 def test_outage_of_the_whole_network_loses_no_reveal():

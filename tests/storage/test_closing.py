@@ -105,8 +105,12 @@ def test_closing_waits_for_a_probe_only_until_that_is_an_interruption():
         pytest.param([500], [(750, None)], id="before-the-silence"),
     ],
 )
-def test_running_log_interrupts_a_node_only_while_no_worker_reaches_it(contacts_ms, expected_ms):
-    node = ScriptedNode(DEADLINE_MS - 20_000, Phase.REVEAL, DEADLINE_MS)
+@pytest.mark.parametrize(("lead_ms", "is_early"), [(15_000, False), (20_000, True)])
+def test_running_log_interrupts_a_node_only_while_no_worker_reaches_it(
+    contacts_ms, expected_ms, lead_ms, is_early
+):
+    """A cut that is over before send-by is reported by its end instead."""
+    node = ScriptedNode(DEADLINE_MS - lead_ms, Phase.REVEAL, DEADLINE_MS)
     node.acknowledge_heartbeat()
     start_ms = node.now_ms
     for contact_ms in contacts_ms:
@@ -119,7 +123,8 @@ def test_running_log_interrupts_a_node_only_while_no_worker_reaches_it(contacts_
     entries.append(node.acknowledge_heartbeat())
     intervals = merge_intervals(item for entry in entries for item in entry.interruptions)
     expected = [(start_ms + a, start_ms + (b or end_ms)) for a, b in expected_ms]
-    assert intervals == expected
+    assert intervals == ([] if is_early else expected)
+    assert entries[-1].reconnected_ms == (start_ms + end_ms if is_early and expected else 0)
 
 
 @pytest.mark.parametrize(

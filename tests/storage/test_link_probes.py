@@ -15,7 +15,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.placement import Placement
 from hearthline.storage import link_probes
 from tests.support.refusals import get_refusal_code
-from tests.support.storage_cluster import wait_until
+from tests.support.storage_cluster import run_proxied_cluster, wait_until
 
 
 async def test_pool_names_and_avoids_a_slow_node_until_it_recovers(proxied_cluster):
@@ -45,6 +45,26 @@ async def test_pool_names_and_avoids_a_slow_node_until_it_recovers(proxied_clust
     await wait_until(lambda: name in cluster.list_holders(submission.blob))
 
 
+async def test_congested_links_let_only_an_early_upload_end_past_the_deadline(tmp_path):
+    async with run_proxied_cluster(tmp_path, value_count=1_000_000) as cluster:
+        await cluster.open_reveal_window(0)
+        for proxy in cluster.proxies.values():
+            proxy.bytes_per_s = 50_000  # an update needs 40 s
+        await cluster.wait_for_status(lambda status: len(status.congested_storage_nodes) == 3)
+        alerts = await cluster.coordinator.send_request("/v1/alerts", list)
+        assert "Storage congested: storage-0, storage-1, storage-2" in str(alerts)
+
+        early, late = await cluster.open_reveal_window(2, reveal_window_ms=15_000)
+        early_upload = asyncio.create_task(cluster.upload_reveals([early]))
+        await cluster.wait_for_deadline(500)
+        late_upload = asyncio.create_task(get_refusal_code(cluster.upload_reveals([late])))
+        for proxy in cluster.proxies.values():
+            proxy.bytes_per_s = None
+        await early_upload
+        assert await late_upload == "reveal_late"
+        assert (await cluster.finish_round()).reveal_count == 1
+
+
 def test_each_live_node_has_two_observers_on_other_hosts():
     placement = Placement(
         StorageNode(f"node-{index}", "http://node", host=str(index // 2), site=str(index // 8))
@@ -69,7 +89,7 @@ def test_busy_link_sends_no_probe(monkeypatch):
         lambda pernic: {"eth0": SimpleNamespace(bytes_sent=sent_size)},
     )
     context = SimpleNamespace(parameters=Parameters(), store=SimpleNamespace(disk=None))
-    monitor, sizes = link_probes.LinkMonitor(context), []
+    monitor, sizes = link_probes.LinkMonitor(context, None, None), []
     for time_s, sent_size in enumerate([0, 10**6, 10**8]):  # noqa: B007
         sizes.append(monitor.choose_probe_size())
     assert sizes == [500_000, 500_000, 0]
@@ -88,7 +108,7 @@ async def test_headers_of_a_probe_are_written_before_its_body(monkeypatch):
     writer = StreamWriter(protocol, asyncio.get_running_loop())
     context = SimpleNamespace(parameters=Parameters(), store=SimpleNamespace(disk=None))
     request = make_mocked_request("GET", link_probes.LINK_PROBE_PATH, writer=writer)
-    await link_probes.LinkMonitor(context).send_probe(request)
+    await link_probes.LinkMonitor(context, None, None).send_probe(request)
     headers, body = writes
     assert headers.startswith(b"HTTP/1.1 200") and headers.endswith(b"\r\n\r\n")
     assert body == bytes(500_000)
@@ -107,6 +127,6 @@ async def test_source_is_slow_although_its_full_link_also_delays_the_headers(mon
         peers=SimpleNamespace(open_response=open_response),
         store=SimpleNamespace(disk=None),
     )
-    monitor = link_probes.LinkMonitor(context)
+    monitor = link_probes.LinkMonitor(context, None, None)
     monitor._latencies_s["storage-1"] = 0.0
-    assert await monitor._is_source_slow("storage-1")
+    assert (await monitor._find_lag("storage-1")).is_link_idle

@@ -3,6 +3,7 @@
 import asyncio
 import time
 from collections.abc import AsyncIterator, Coroutine
+from contextlib import suppress
 from typing import Any
 
 import aiohttp
@@ -25,6 +26,7 @@ from hearthline.bench.tampering import SubmissionPlan
 from hearthline.bench.timing import MAX_LATENESS_S
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.bench.workers.behavior import ROTATING_BEHAVIORS
+from hearthline.client.failover import cancel_task
 from hearthline.client.home import HomeClient
 from hearthline.client.reservations import reserve_slot
 from hearthline.client.sessions import read_response
@@ -34,7 +36,7 @@ from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase, RoundOpening, WorkerStatement, compute_header_digest
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
-from hearthline.timing import LOG_TIMEOUT_S, REQUEST_TIMEOUT_S
+from hearthline.timing import LOG_TIMEOUT_S, NODE_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 
 class HostedWorker:
@@ -203,16 +205,21 @@ class HostedWorker:
 
         async def generate_body() -> AsyncIterator[bytes]:
             yield data[:timely_byte_count]
-            await self._wait_past_deadline(reveal.body.round_number)
+            await asyncio.shield(lateness)
             yield data[timely_byte_count:]
 
         url = self.home.list_nodes()[0].url.rstrip("/")
+        lateness = asyncio.create_task(self._wait_past_deadline(reveal.body.round_number))
+        request = asyncio.create_task(put_reveal(self._session, url, reveal, generate_body()))
         try:
-            return await put_reveal(self._session, url, reveal, generate_body())
-        except (RefusedError, aiohttp.ClientError, TimeoutError):
-            await self._wait_past_deadline(reveal.body.round_number)
-            # This upload learns the final outcome.
-            return await self.home.run_upload(self.home.create_upload(reveal, data))
+            await lateness
+            # A silent node never answers, and the key must not miss the next round for it.
+            with suppress(RefusedError, aiohttp.ClientError, TimeoutError):
+                return await asyncio.wait_for(request, NODE_TIMEOUT_S)
+        finally:
+            cancel_task(request)
+        # This upload learns the final outcome.
+        return await self.home.run_upload(self.home.create_upload(reveal, data))
 
     async def _wait_past_deadline(self, round_number: int) -> None:
         """Wait until a coordinator has shown a pool time after the reveal deadline."""

@@ -275,6 +275,7 @@ def show_status(
             "Storage nodes": f"{node_count - len(down_nodes)} of {node_count} up",
             "Storage down": ", ".join(down_nodes) or None,
             "Storage slow": ", ".join(status.slow_storage_nodes) or None,
+            "Storage congested": ", ".join(status.congested_storage_nodes) or None,
             **{f"Storage {name}": text for name, text in storage_health.items() if text != HEALTHY},
             **{
                 f"Coordinator {index}": f"{node_url} {text}"

@@ -59,6 +59,7 @@ class UploadState(msgspec.Struct, frozen=True):
     is_connected: bool  # the node's heartbeats reach the log, which does not have it as slow
     remaining_ms: int = 0  # at least, until the deadline of the open reveal window
     worker_contact_ms: int = 0  # for peers: the latest pool time with a worker and without the log
+    has_allowance: bool = False  # most storage links are congested, so it may end past the deadline
 
 
 @dataclass
@@ -72,6 +73,7 @@ class _Transfer:
     is_silent: bool = False  # the node failed the last probe
     is_complete: bool = False  # the node answered the last probe, and had all bytes
     lacks_log: bool = False  # at the last probe, unlike the next node
+    allowance_s: float = -math.inf  # when the node last confirmed `UploadState.has_allowance`
     body: AbortableBody | None = None  # of the pending request
 
 
@@ -249,6 +251,9 @@ class RevealUpload:
         """Return whether a busy node may have timely bytes of `transfer`, and new ones are late."""
         return transfer.start_s <= self._deadline_s < time.monotonic()
 
+    def _has_allowance(self, transfer: _Transfer) -> bool:
+        return time.monotonic() < transfer.allowance_s + ABANDON_TIMEOUT_S
+
     def _has_time_to_move(self) -> bool:
         """Return whether the interval and the timeout of a probe end before the deadline."""
         scale = compute_timeout_scale(self._deadline_s - self._send_by_s)
@@ -261,6 +266,11 @@ class RevealUpload:
         transfer.is_complete = bool(
             state and state.is_connected and state.offset == len(self._data)
         )
+        if state and state.has_allowance:
+            transfer.allowance_s = time.monotonic()
+        # Congestion also stalls the transfer and fails probes, and no other node would be faster.
+        if self._has_allowance(transfer) and (state is None or state.is_active):
+            return transfer.start_s
         if state is None:
             return math.inf
         # A buffering proxy passes the request on only when it has the whole body.
@@ -333,9 +343,12 @@ class RevealUpload:
                     raise
                 offset = state.offset
             except RefusedError as error:
-                if error.code != ErrorCode.WRONG_OFFSET or offset == 0:
+                if error.code == ErrorCode.REQUEST_TIMEOUT and self._has_allowance(transfer):
+                    offset = (await self._fetch_state(transfer.name)).offset
+                elif error.code == ErrorCode.WRONG_OFFSET and offset:
+                    offset = 0
+                else:
                     raise
-                offset = 0
             query = f"offset={offset}"
 
     async def _put_data(self, transfer: _Transfer, offset: int, query: str) -> Signed[Receipt]:

@@ -153,6 +153,11 @@ def list_errors(
                 f"Storage slow: {', '.join(sorted(names))}. The {cause}, so the pool avoids "
                 "these nodes. Repair it, or run `hearthline pool remove-storage`."
             )
+    if text := ", ".join(status.congested_storage_nodes):
+        yield (
+            f"Storage congested: {text}. Most hosts receive far less than storage_bytes_per_s, so "
+            "rounds wait for their uploads. Repair the links, or filter what fills them."
+        )
     for first, second in (cuts := links.list_cuts(machine.pool.storage_nodes, now_ms)):
         yield (
             f"Storage cut: {first} and {second} reach each other only through the coordinators, "
@@ -166,7 +171,8 @@ def list_errors(
             key for key in _list_awaited_validators(registry, status) if key not in starting_keys
         ]
         # Validators may only be waiting for their inputs.
-        if status.reveal_count and keys and not (status.slow_storage_nodes or cuts):
+        has_slow_inputs = status.slow_storage_nodes or status.congested_storage_nodes or cuts
+        if status.reveal_count and keys and not has_slow_inputs:
             text = _describe_validators(keys, len(registry.keys), "have not answered")
             yield f"{text} {_RESTART_ADVICE}"
     if status.is_overdue:

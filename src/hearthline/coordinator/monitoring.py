@@ -91,9 +91,10 @@ class CoordinatorCollector(Collector):
     def _collect_faults(self) -> Iterator[Metric]:
         replica, failures = self._coordinator.replica, get_peer_failures(self._coordinator)
         status, pool = replica.get_status(), replica.machine.pool
+        slow_names = status.slow_storage_nodes + status.congested_storage_nodes
         for name, description, node_names in (
             ("down_storage_node", "node without a heartbeat", status.down_storage_nodes),
-            ("slow_storage_node", "node whose link or disk is slow", status.slow_storage_nodes),
+            ("slow_storage_node", "node whose link or disk is slow", slow_names),
             ("down_coordinator", "peer that is silent, slow or unavailable", sorted(failures)),
         ):
             family = GaugeMetricFamily(

@@ -79,6 +79,7 @@ class HeartbeatEntry(LogEntry, frozen=True):
     interruptions: tuple[Interval, ...] = ()  # in which it could not receive; until acknowledged
     acknowledged_ms: Count | None = None  # the pool time of its last acknowledged heartbeat
     sent_ms: Count = 0  # by its clock, which runs on while no coordinator does
+    reconnected_ms: Count = 0  # the end of its latest cut that was over before the reveals' send-by
 
 
 class SlowLinksEntry(LogEntry, frozen=True):
@@ -88,11 +89,12 @@ class SlowLinksEntry(LogEntry, frozen=True):
     sources: tuple[str, ...]
     has_slow_disk: bool = False
     cut_peers: tuple[str, ...] = ()  # which the node reaches only through a coordinator
+    is_congested: bool = False  # all its probes lag in a reveal window, and it receives little
 
     @property
     def is_empty(self) -> bool:
         """Whether the report names no fault."""
-        return not (self.sources or self.has_slow_disk or self.cut_peers)
+        return not (self.sources or self.has_slow_disk or self.cut_peers or self.is_congested)
 
 
 class StorageStopped(LogEntry, frozen=True):

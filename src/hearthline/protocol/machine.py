@@ -244,6 +244,8 @@ class StateMachine:
             storage_version=pool.storage_version,
             down_storage_nodes=self.get_down_storage_nodes(),
             slow_storage_nodes=pool.get_slow_storage_nodes(),
+            congested_storage_nodes=pool.get_congested_storage_nodes(),
+            upload_grace_ms=round_.windows.upload_grace_ms if round_ else 0,
             is_paused=pool.is_paused,
             stop_reason=None if is_training else pool.get_stop_reason(),
             spent_amount=pool.progress.spent_amount,
@@ -331,7 +333,8 @@ class StateMachine:
         if round_ is None:
             return (*key, pool.protocol_version, pool.lost_rounds)
         progress = (round_.next_deadline_ms, round_.phase, round_.committees.mean, round_.recipe)
-        return (*key, round_.number, round_.committees.gradient, *progress)
+        allowances = (pool.get_congested_storage_nodes(), round_.windows.upload_grace_ms)
+        return (*key, round_.number, round_.committees.gradient, *progress, *allowances)
 
     def _process_time(self, time_ms: int) -> None:
         elapsed_ms = max(0, time_ms - self.pool.time_ms)

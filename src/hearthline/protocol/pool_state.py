@@ -185,6 +185,10 @@ class PoolState(msgspec.Struct, kw_only=True):
         """Return the storage nodes whose link is slow."""
         return self.slow_links.get_slow_nodes(self.storage_nodes, self.time_ms)
 
+    def get_congested_storage_nodes(self) -> tuple[str, ...]:
+        """Return the storage nodes whose downlink delays uploads, if workers cannot avoid them."""
+        return self.slow_links.get_congested_nodes(self.storage_nodes, self.time_ms)
+
     def get_active_validators(self) -> tuple[PublicKey, ...]:
         """Return the validators of the next round, sorted.
 

@@ -232,6 +232,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     gradient: BlobRef | None = None  # the pooled gradient of the open round, once it is summed
     audit_warning: str | None = None  # names stalled audits and their remedy
     slow_storage_nodes: tuple[str, ...] = ()  # up, but with a very slow link or disk
+    congested_storage_nodes: tuple[str, ...] = ()  # with a slow or flooded downlink, if most are
+    upload_grace_ms: int = 0  # past the deadline, for uploads that a cut may have delayed
 
     @property
     def final_round_number(self) -> int:

@@ -17,6 +17,8 @@ from hearthline.protocol.rounds.storage_health import (
     compute_heartbeat_lag_ms,
     is_heartbeat_current,
 )
+from hearthline.protocol.rounds.windows import compute_retry_margin_ms
+from hearthline.storage.allowances import UploadAllowances, UploadKey, UploadTick
 
 TICK_INTERVAL_MS = 100  # the longest time between two ticks of an idle process
 MAX_PENDING_KEYS = 1024  # in one heartbeat; with more, a node closes the deadline later
@@ -37,6 +39,7 @@ class Tick(NamedTuple):
     deadline_ms: int  # of the commits in their phase, else of the reveals
     parameters: Parameters
     can_store: bool = True
+    uploads: UploadTick = UploadTick({})
 
 
 class Heartbeat(NamedTuple):
@@ -67,10 +70,11 @@ class HeartbeatPlanner:
 
     def __init__(self, name: str, stored_round_number: int = 0) -> None:
         # Of complete reveals, by round and key, until they are logged or refused.
-        self.reveal_arrivals_ms: dict[tuple[int, PublicKey], int] = {}
+        self.reveal_arrivals_ms: dict[UploadKey, int] = {}
         self.commit_arrivals_ms: dict[Hashable, int] = {}  # likewise, by request
         # The latest pool time at which a worker reached this node or a peer without the log.
         self.worker_contact_ms = 0
+        self.allowances = UploadAllowances()
         self._name = name
         self._stored_round_number = stored_round_number
         self._tick: Tick | None = None
@@ -82,6 +86,7 @@ class HeartbeatPlanner:
         self._interruptions: list[Interval] = []  # that no acknowledged heartbeat has reported
         self._reachable_ms = 0  # the latest `worker_contact_ms` that a peer's answer followed
         self._silences: list[Interval] = []  # long times without the log and workers, before that
+        self._reconnected_ms = 0
         self._loss_count, self._acknowledged_loss_count = 1, 0  # a restart loses uploads
         self._sent_ms = -math.inf
         self._sent_closing: Hashable = None
@@ -131,6 +136,8 @@ class HeartbeatPlanner:
     def process_tick(self, tick: Tick) -> Heartbeat | None:
         """Return the heartbeat that is due, if any. Call this at least every `TICK_INTERVAL_MS`."""
         self._advance_clock(tick)
+        uploads = tick.uploads if tick.phase is Phase.REVEAL else UploadTick({})
+        self.allowances.process_tick(uploads, tick.pool_ms, tick.deadline_ms, tick.parameters)
         if not tick.can_store:
             self._loss_count += 1
             return None
@@ -153,6 +160,7 @@ class HeartbeatPlanner:
             tuple(self._interruptions),
             acknowledged_ms,
             tick.pool_ms,
+            self._reconnected_ms,
         )
         return Heartbeat(entry, self._busy_ms, self._loss_count)
 
@@ -178,7 +186,12 @@ class HeartbeatPlanner:
         missed_ms = uptime_ms - previous.uptime_ms
         had_log_gap = missed_ms < pool_ms - previous.pool_ms
         timeout_ms = parameters.storage_timeout_ms + had_log_gap * parameters.failover_ms
-        if missed_ms - (self._busy_ms - previous.busy_ms) > timeout_ms:
+        if not silences or missed_ms - (self._busy_ms - previous.busy_ms) <= timeout_ms:
+            return
+        margin_ms = compute_retry_margin_ms(parameters, parameters.reveal_window_ms)
+        if self._tick.phase is Phase.REVEAL and pool_ms < self._tick.deadline_ms - margin_ms:
+            self._reconnected_ms = pool_ms  # an upload that the cut delayed can still show itself
+        else:
             for start_ms, end_ms in silences:
                 self._add_interruption(start_ms + compute_heartbeat_lag_ms(parameters), end_ms)
 
@@ -244,6 +257,8 @@ class HeartbeatPlanner:
             duration_ms = self._now.idle_clock_ms - start.idle_clock_ms
             times_ms += [start.pool_ms] * (duration_ms <= tick.parameters.storage_timeout_ms)
         arrivals_ms, pending_keys = self.reveal_arrivals_ms, []
+        if delayed_keys := self.allowances.list_pending_uploads():
+            arrivals_ms = arrivals_ms | dict.fromkeys(delayed_keys, tick.deadline_ms)
         if tick.phase is Phase.REVEAL and min(times_ms) > tick.deadline_ms:
             pending_keys = [key for key, ms in arrivals_ms.items() if ms <= tick.deadline_ms]
         listed_keys = set(pending_keys if len(pending_keys) <= MAX_PENDING_KEYS else ())

@@ -5,12 +5,13 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator, Mapping
 
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.protocol.rounds.storage_health import compute_connection_timeout_ms
+from hearthline.storage.allowances import UploadKey, UploadTick
 from hearthline.storage.closing import TICK_INTERVAL_MS, Heartbeat, HeartbeatPlanner, Tick
 from hearthline.storage.context import NodeContext
 from hearthline.storage.timing import TRANSFER_POLL_S
@@ -26,6 +27,8 @@ class HeartbeatLogger:
         stored_numbers = (item.round_number for item in context.store.list_locations())
         self.planner = HeartbeatPlanner(context.name, max(seen_round_number, *stored_numbers))
         self.read_until_ms = math.inf  # bytes that arrived later may still wait in a socket
+        self.get_upload_sizes: Callable[[], Mapping[UploadKey, int]] = dict  # of incomplete ones
+        self.link_bytes_per_s = math.inf  # of the faster probe, while the downlink is congested
         self._context = context
         self._logged_s = -math.inf
 
@@ -87,17 +90,20 @@ class HeartbeatLogger:
         return self._context.parameters.storage_timeout_ms + self._context.parameters.failover_ms
 
     def _read_tick(self) -> Tick:
-        context = self._context
+        context, status = self._context, self._context.status
+        is_congested = context.name in status.congested_storage_nodes
+        link_bytes_per_s = self.link_bytes_per_s if is_congested else math.inf
         return Tick(
             1000 * time.monotonic(),
             1000 * time.process_time(),
             max(0, (context.coordinator.get_max_pool_time_ms() or 0) - NEAR_LATENCY_MS),
             self.read_until_ms,
-            context.status.round_number,
-            context.status.phase,
+            status.round_number,
+            status.phase,
             self.deadline_ms,
             context.parameters,
             can_store=context.store.disk.error is None and context.is_member,
+            uploads=UploadTick(self.get_upload_sizes(), status.upload_grace_ms, link_bytes_per_s),
         )
 
     async def _send_heartbeat(self, heartbeat: Heartbeat) -> None:

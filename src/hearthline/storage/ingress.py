@@ -100,7 +100,7 @@ class Ingress:
 
     def check_capacity(self, size: int) -> None:
         """Refuse a reveal that an idle node would receive in time, and this one would not."""
-        context, remaining_s, rate = self._context, self.get_remaining_s(), self._get_rate()
+        context, remaining_s, rate = self._context, self.get_remaining_s(), self.get_rate()
         sizes = self._list_outstanding_sizes()
         # The rate does not reflect uploads yet that have all just begun.
         measured_s = time.monotonic() - 2 * timing.RATE_WINDOW_S
@@ -120,7 +120,7 @@ class Ingress:
         context = self._context
         if not self._has_time_to_move(0):  # all its bytes may have arrived in time
             return
-        if 2 * self._get_rate() > context.parameters.storage_bytes_per_s:  # else senders are slow
+        if 2 * self.get_rate() > context.parameters.storage_bytes_per_s:  # else senders are slow
             uncopied_count += len(self._list_outstanding_sizes())
         if 1000 * context.compute_transfer_s(uncopied_count * context.update_size) > max_backlog_ms:
             message = f"{uncopied_count} other reveals are waiting for their copies"
@@ -141,9 +141,10 @@ class Ingress:
 
     def record_bytes(self, size: int) -> None:
         """Add `size` bytes of any body to the observed rate."""
-        self._bytes_per_s = self._get_rate() + size / timing.RATE_WINDOW_S
+        self._bytes_per_s = self.get_rate() + size / timing.RATE_WINDOW_S
         self._updated_s = time.monotonic()
         self._heartbeats.planner.record_contact()
+        self._heartbeats.planner.allowances.record_bytes(size)
 
     async def wait_for_timely_bytes(self, arrival_ms: int) -> None:
         """If `arrival_ms` is late, wait for all timely bytes; their request may have no handler."""
@@ -249,7 +250,8 @@ class Ingress:
             if body.progress_s > stalled_s or not body.is_awaiting_bytes
         ]
 
-    def _get_rate(self) -> float:
+    def get_rate(self) -> float:
+        """Return the recent bytes per second of all bodies."""
         age_s = time.monotonic() - self._updated_s
         return self._bytes_per_s * math.exp(-age_s / timing.RATE_WINDOW_S)
 

@@ -8,6 +8,8 @@ import asyncio
 import contextlib
 import math
 import time
+from collections.abc import Callable
+from typing import NamedTuple
 
 import aiohttp
 import psutil
@@ -23,12 +25,14 @@ from hearthline.protocol.rounds.slow_links import REPORT_LIFETIME_MS, SOURCE_COU
 from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk_probes import DiskMonitor
+from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.timing import CHECK_INTERVAL_S, RESEND_TIMEOUT_S
 
 LINK_PROBE_PATH = "/internal/v1/link-probe"
 
 _MIN_PROBE_SIZE = 2**17  # exceeds the usual burst of a traffic shaper
 _MAX_PROBE_SIZE = 2**21
+_MIN_COUNTED_SIZE = 2**14  # TLS delivers no part of a record
 _SLOW_START_ROUND_TRIPS = 8  # for a probe on an idle connection
 _REPORT_INTERVAL_S = REPORT_LIFETIME_MS / 3000
 
@@ -41,6 +45,14 @@ def list_probe_sources(placement: Placement, name: str, down_names: frozenset[st
     ring.sort(key=placement.sites.__getitem__)
     index = ring.index(name)
     return (ring[index + 1 :] + ring[:index])[:SOURCE_COUNT]
+
+
+class _Lag(NamedTuple):
+    """A probe from `source` that lagged."""
+
+    source: str
+    bytes_per_s: float
+    is_link_idle: bool  # otherwise other traffic, which may be a flood, has delayed it
 
 
 class _InterfaceRate:
@@ -66,12 +78,17 @@ class _InterfaceRate:
 class LinkMonitor:
     """Downloads probes from two peers, and logs those that lag although neither link is busy.
 
-    The same report has the node's slow disk, and the peers from which it is cut off.
+    The same report has the node's slow disk, the peers from which it is cut off, and whether its
+    downlink is *congested*: all probes lag, although `get_body_rate` shows little useful traffic.
     """
 
-    def __init__(self, context: NodeContext) -> None:
+    def __init__(
+        self, context: NodeContext, heartbeats: HeartbeatLogger, get_body_rate: Callable[[], float]
+    ) -> None:
         self._context = context
-        self._slow_sources: list[str | None] = [None] * SOURCE_COUNT
+        self._heartbeats = heartbeats
+        self._get_body_rate = get_body_rate
+        self._lags: list[_Lag | None] = [None] * SOURCE_COUNT
         self._sources_changed = Notifier()
         self.disk_monitor = DiskMonitor(context, self._list_sources)
         self._latencies_s: dict[str, float] = {}  # the least of each source
@@ -112,9 +129,25 @@ class LinkMonitor:
         return list_probe_sources(peers.placement, context.name, peers.health.down_names)
 
     def _build_report(self) -> SlowLinksEntry:
-        context, sources = self._context, tuple(sorted(set(filter(None, self._slow_sources))))
-        cut_peers = tuple(sorted(context.peers.health.cut_names))
-        return SlowLinksEntry(context.name, sources, context.store.disk.is_slow, cut_peers)
+        context = self._context
+        return SlowLinksEntry(
+            context.name,
+            tuple(sorted({lag.source for lag in self._lags if lag and lag.is_link_idle})),
+            context.store.disk.is_slow,
+            tuple(sorted(context.peers.health.cut_names)),
+            self._heartbeats.link_bytes_per_s < math.inf,
+        )
+
+    def _compute_congested_rate(self) -> float:
+        """Return the rate of the faster probe if the downlink is congested, else infinity."""
+        lags = self._lags[: len(self._list_sources())]
+        # After the seal, validators on this host may fill its link.
+        is_needed = self._context.status.phase is Phase.REVEAL or all(
+            lag and lag.is_link_idle for lag in lags
+        )
+        if not is_needed or self._get_body_rate() >= self._min_bytes_per_s:
+            return math.inf
+        return max((lag.bytes_per_s if lag else math.inf for lag in lags), default=math.inf)
 
     async def _log_reports(self) -> None:
         logged, logged_s = SlowLinksEntry(self._context.name, ()), 0.0
@@ -136,27 +169,32 @@ class LinkMonitor:
             if time.monotonic() - probe_s < self._choose_interval_s(index):
                 continue
             probe_s, names = time.monotonic(), self._list_sources()
-            is_slow = index < len(names) and await self._is_source_slow(names[index])
-            self._slow_sources[index] = names[index] if is_slow else None
+            self._lags[index] = await self._find_lag(names[index]) if index < len(names) else None
+            self._heartbeats.link_bytes_per_s = self._compute_congested_rate()
             self._sources_changed.notify_all()
 
     def _choose_interval_s(self, index: int) -> float:
         """Probe often only while a round ends, and spare a link that is known to be slow."""
         context, status = self._context, self._context.status
-        if self._slow_sources[index] or status.phase is Phase.COMMIT:
+        if ((lag := self._lags[index]) and lag.is_link_idle) or status.phase is Phase.COMMIT:
             return timing.LINK_PROBE_INTERVAL_S
         if status.phase is Phase.FINAL:
             return math.inf
         is_ending = context.coordinator.get_pool_time_ms() >= status.send_by_ms
         return 0.0 if is_ending else timing.LINK_PROBE_INTERVAL_S
 
-    async def _is_source_slow(self, name: str) -> bool:
+    async def _find_lag(self, name: str) -> _Lag | None:
         """A probe without an answer accuses no node, but on a congested link it confirms a lag."""
-        is_lagging = name in self._slow_sources or await self._run_probe(name)
-        return bool(is_lagging) and await self._run_probe(name) is not False
+        known_lag = next((lag for lag in self._lags if lag and lag.source == name), None)
+        if not (first_lag := known_lag or await self._run_probe(name, None)):
+            return None
+        lag = await self._run_probe(name, first_lag)
+        if lag and lag.is_link_idle and not first_lag.is_link_idle:  # that takes two probes too
+            return await self._run_probe(name, lag)
+        return lag
 
-    async def _run_probe(self, name: str) -> bool | None:
-        """Return whether a probe from `name` lags, or None without a response."""
+    async def _run_probe(self, name: str, default: _Lag | None) -> _Lag | None:
+        """Return the lag of a probe from `name`, if any, or `default` without a response."""
         start_s = time.monotonic()
         with contextlib.suppress(*REQUEST_ERRORS):
             async with (
@@ -168,9 +206,12 @@ class LinkMonitor:
                 self._latencies_s[name] = latency_s
                 self._received.measure_rate()
                 max_lag_s = timing.LINK_PROBE_LAG_S + _SLOW_START_ROUND_TRIPS * latency_s
-                is_lagging = await self._detect_lag(response, max_lag_s)
-                return is_lagging and self._received.measure_rate() < self._min_bytes_per_s
-        return None
+                if not await self._detect_lag(response, max_lag_s):
+                    return None
+                size = max(_MIN_COUNTED_SIZE, response.content.total_bytes)
+                is_link_idle = self._received.measure_rate() < self._min_bytes_per_s
+                return _Lag(name, size / (time.monotonic() - start_s), is_link_idle)
+        return default
 
     async def _detect_lag(self, response: aiohttp.ClientResponse, max_lag_s: float) -> bool:
         """Time advances by one step per poll, so a stall of this process is no lag."""

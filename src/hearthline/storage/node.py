@@ -129,7 +129,7 @@ class StorageServer:
         self._sender = BlobSender(context, transfers, relay, bucket)
         self._means = MeanSender(context, relay, self._sender)
         self._warmer = ConnectionWarmer(context, replicator, self._sender)
-        self._links = LinkMonitor(context)
+        self._links = LinkMonitor(context, self._heartbeats, ingress.get_rate)
         self._sums = SumReceiver(context, transfers)
         self._models = ModelBuilder(context, relay, replicator)
         self._repairer = Repairer(context, replicator)

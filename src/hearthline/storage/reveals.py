@@ -67,6 +67,9 @@ class RevealReceiver:
         # Those without a request, oldest first. A refusal of the check still drops the upload.
         self._interrupted: dict[_UploadKey, _Precheck] = {}
         self._complete: dict[_UploadKey, tuple[Upload, asyncio.Task[Signed[Receipt]]]] = {}
+        heartbeats.get_upload_sizes = lambda: {
+            key: upload.file.size for key, upload in self._incomplete.items()
+        }
 
     @property
     def upload_count(self) -> int:
@@ -86,7 +89,8 @@ class RevealReceiver:
             remaining_ms = 0
         is_connected = self._heartbeats.is_connected and not self._context.is_slow
         contact_ms = self._heartbeats.planner.worker_contact_ms
-        return UploadState(offset, has_request, is_connected, remaining_ms, contact_ms)
+        is_delayed = self._heartbeats.planner.allowances.is_delayed_by_link(key)
+        return UploadState(offset, has_request, is_connected, remaining_ms, contact_ms, is_delayed)
 
     async def receive_reveal(
         self,
@@ -217,7 +221,8 @@ class RevealReceiver:
         self._complete_upload(self._incomplete.pop(upload.key), precheck)
 
     def _complete_upload(self, upload: Upload, precheck: _Precheck) -> None:
-        self._arrivals_ms[upload.key] = upload.arrival_ms
+        allowances = self._heartbeats.planner.allowances
+        self._arrivals_ms[upload.key] = allowances.stamp_reveal(upload.key, upload.arrival_ms)
         upload.finish_stage("body")
         task = self._context.start_task(self._finish_upload(upload, precheck))
         self._complete[upload.key] = (upload, task)

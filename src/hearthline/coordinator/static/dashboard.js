@@ -112,6 +112,7 @@ function renderStatus({ pool, jobs, status, totals, opening }) {
     Validators: totals.validator_count,
     "Storage nodes up": `${nodeCount - status.down_storage_nodes.length} of ${nodeCount}`,
     "Slow storage nodes": status.slow_storage_nodes?.join(", ") || null,
+    "Congested storage nodes": status.congested_storage_nodes?.join(", ") || null,
     "Rounds of data left": status.remaining_round_count,
   }));
   const budget = totals.total_budget;

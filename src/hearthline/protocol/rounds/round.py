@@ -246,7 +246,7 @@ class Round:
             return
         now_ms, committees = self._pool.time_ms, self.committees
         self._record_progress()
-        self.windows.advance_deadline(now_ms)
+        self.windows.advance_deadline(now_ms, bool(self._pool.get_congested_storage_nodes()))
         self._advance_commit_window()
         self._close_window_early()
         if self.phase is Phase.REVEAL and self.windows.is_seal_due():

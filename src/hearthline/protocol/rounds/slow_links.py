@@ -50,8 +50,21 @@ class SlowLinks(msgspec.Struct):
         counts = Counter(source for names in sources.values() for source in names)
         senders = {name for name, count in counts.items() if count >= SOURCE_COUNT}
         receivers = {name for name in sources if len(sources[name] - senders) >= SOURCE_COUNT}
-        hosts = {node.name: node.host or node.name for node in nodes}
         slow_names = senders | receivers | {entry.node for entry in reports if entry.has_slow_disk}
-        slow_hosts = {name: hosts[name] for name in hosts.keys() & slow_names}
-        is_minority = 2 * len(set(slow_hosts.values())) < len(set(hosts.values()))
-        return tuple(sorted(slow_hosts)) if is_minority else ()
+        slow_names &= {node.name for node in nodes}
+        is_avoidable = _is_minority(nodes, slow_names) and not self.get_congested_nodes(
+            nodes, now_ms
+        )
+        return tuple(sorted(slow_names)) if is_avoidable else ()
+
+    def get_congested_nodes(self, nodes: tuple[StorageNode, ...], now_ms: int) -> tuple[str, ...]:
+        """Return the `nodes` that report a congested downlink, unless they are a minority."""
+        if not (names := {entry.node for entry in self.list_reports(now_ms) if entry.is_congested}):
+            return ()
+        names &= {node.name for node in nodes}
+        return () if _is_minority(nodes, names) else tuple(sorted(names))
+
+
+def _is_minority(nodes: tuple[StorageNode, ...], names: set[str]) -> bool:
+    hosts = {node.name: node.host or node.name for node in nodes}
+    return 2 * len({hosts[name] for name in names}) < len(set(hosts.values()))

@@ -18,6 +18,7 @@ from hearthline.protocol.rounds.storage_health import (
 )
 
 MAX_RETRY_PERIODS = 4  # per window; a further outage adds only its own duration
+MAX_ALLOWANCE_MS = 300_000  # past the reveal deadline, for uploads on congested storage links
 
 
 def compute_retry_margin_ms(parameters: Parameters, window_ms: int) -> int:
@@ -42,10 +43,14 @@ class Windows:
 
     Nodes report their own interruptions. An *outage* is a time at which those leave no quorum, and
     one that begins by a deadline moves it. Only commits also need the log.
+
+    A cut from the log need not have stopped any upload. One that is over by the reveals' send-by
+    time therefore moves no deadline, and only gives uploads in progress `upload_grace_ms`.
     """
 
     def __init__(self, opening: RoundOpening, storage: StorageHealth) -> None:
         self.deadlines = opening.deadlines
+        self.upload_grace_ms = 0
         self._parameters = opening.parameters
         self._storage = storage
         self._durations_ms: Counter[tuple[Phase, ExtensionCause]] = Counter()
@@ -60,6 +65,8 @@ class Windows:
         self._is_in_outage = False
         self._are_stops_credible = True  # not if the log itself may have been cut off
         self._cut_ms = 0  # of the open window, for which stops have left no quorum
+        self._cut_end_ms = 0  # of the latest long one that was over by the reveals' send-by time
+        self._reconnections_ms: dict[str, int] = {}  # the same, as each node reports it
         opened_ms = self.deadlines.commit_deadline_ms - self._parameters.commit_window_ms
         self._start_phase(Phase.COMMIT, opened_ms)
 
@@ -92,6 +99,8 @@ class Windows:
             self._cut_ms += max(0, min(end_ms, self._deadline_ms) - start_ms)
         elif not self._is_cut_long:
             self._cut_ms = 0
+        elif self._phase is Phase.REVEAL and end_ms < self.deadlines.send_by_ms:
+            self._cut_ms, self._cut_end_ms = 0, end_ms
         overtime_ms = max(0, min(uptime_ms, end_ms - self._deadline_ms))
         self._drain_idle_ms = self._drain_idle_ms + overtime_ms if has_write_quorum else 0
         # Reveals need no log, once the workers have learned that the commits are closed.
@@ -115,6 +124,8 @@ class Windows:
         if intervals:
             intervals += self._interruptions.get(name, ())
             self._interruptions[name] = merge_intervals(intervals)
+        if self._phase is Phase.REVEAL and entry.reconnected_ms > self._commit_close_ms:
+            self._reconnections_ms[name] = min(entry.reconnected_ms, now_ms)
         is_current = is_heartbeat_current(
             entry.acknowledged_ms, deadline_ms, now_ms, self._parameters
         )
@@ -127,11 +138,19 @@ class Windows:
         self._unrevealed_keys.discard(key)
         self._drain_idle_ms = 0  # slow storage must not make the other reveals late
 
-    def advance_deadline(self, now_ms: int) -> None:
-        """After a batch's entries, move the open window's deadline or make it final."""
+    def advance_deadline(self, now_ms: int, is_congested: bool = False) -> None:
+        """After a batch's entries, move the open window's deadline or make it final.
+
+        `is_congested` says whether the downlinks of most storage hosts are.
+        """
+        allowance_ms = self.upload_grace_ms + is_congested * MAX_ALLOWANCE_MS
+        if now_ms <= self._deadline_ms + allowance_ms and self._has_pending_reveal():
+            self._drain_idle_ms = 0
         if self.is_reveal_deadline_final:
             return
         self._count_storage_outages(now_ms)
+        if now_ms <= self._deadline_ms:
+            self.upload_grace_ms = self._compute_upload_grace_ms()
         if (delay_ms := now_ms - self._deadline_ms) <= 0 or not self._is_deadline_closed():
             return
         if self._phase is Phase.REVEAL and self._may_cut_hide_workers():
@@ -268,7 +287,23 @@ class Windows:
 
     def _may_cut_hide_workers(self) -> bool:
         """After a cut, most reveals must confirm that the nodes' workers were not inside it."""
-        return self._is_cut_long and 2 * len(self._unrevealed_keys) > self._commit_count
+        return self._is_cut_long and self._are_most_reveals_missing()
+
+    def _are_most_reveals_missing(self) -> bool:
+        return 2 * len(self._unrevealed_keys) > self._commit_count
+
+    def _has_pending_reveal(self) -> bool:
+        return not all(map(self._is_drained, self._pending_keys))
+
+    def _compute_upload_grace_ms(self) -> int:
+        """If an early cut may have kept workers from a quorum, let them reconnect and restart."""
+        ends_ms = [self._cut_end_ms * self._are_most_reveals_missing()]
+        if self._reconnections_ms:
+            faulty_names = self._get_down_nodes().union(self._reconnections_ms, self._interruptions)
+            if not self._is_quorum(self._storage.nodes.keys() - faulty_names):
+                ends_ms += self._reconnections_ms.values()
+        retry_ms = self._margin_ms + self._window_ms
+        return max(0, max(ends_ms) + retry_ms - self._deadline_ms) if any(ends_ms) else 0
 
     def _is_drained(self, name: str) -> bool:
         keys = self._pending_keys.get(name)

@@ -1,0 +1,102 @@
+"""The time past the reveal deadline that a node allows an upload which storage itself delayed.
+
+Like `closing`, this has no I/O and no clock. See journal/upload-allowances.md.
+"""
+
+import math
+from collections.abc import Mapping
+from dataclasses import dataclass
+from typing import NamedTuple
+
+from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.rounds.windows import MAX_ALLOWANCE_MS, compute_retry_margin_ms
+
+UploadKey = tuple[int, PublicKey]  # round number and worker
+
+_MAX_PROBE_ADVANTAGE = 8  # a short probe can get this many times the rate of a long transfer
+
+
+class UploadTick(NamedTuple):
+    """One reading of a node's incomplete uploads, and of the faults that delay them."""
+
+    sizes: Mapping[UploadKey, int]  # the received bytes of each
+    grace_ms: int = 0  # `Status.upload_grace_ms`
+    link_bytes_per_s: float = math.inf  # of a probe, while most storage hosts are congested
+
+
+@dataclass
+class _Progress:
+    start_ms: int  # pool time
+    start_paused_ms: float  # `_paused_ms` at that time
+    advanced_ms: float  # when `size` last grew, on the clock that pauses
+    size: int = 0
+
+
+class UploadAllowances:
+    """Only an upload that was sent by send-by, and still advances, has an allowance.
+
+    It is the pool's grace after a cut, plus the time for which this node's link was the bottleneck.
+    That is so only while bodies arrive about as fast as a probe does, so a trickle earns none.
+    """
+
+    def __init__(self) -> None:
+        self._uploads: dict[UploadKey, _Progress] = {}
+        self._now_ms = self._deadline_ms = self._last_start_ms = self._grace_ms = 0
+        self._paused_ms = 0.0  # the total time for which the link was the bottleneck
+        self._earned_ms = 0.0  # the further time that the received bytes account for
+        self._received_size = 0  # since the last tick
+        self._is_congested = False
+
+    def record_bytes(self, size: int) -> None:
+        """Note that `size` bytes of an upload or a copy have arrived."""
+        self._received_size += size
+
+    def is_delayed_by_link(self, key: UploadKey) -> bool:
+        """Return whether the upload `key` earns an allowance here, which a move would forfeit."""
+        return self._is_congested and key in self._uploads and self._is_allowed(key, self._now_ms)
+
+    def process_tick(
+        self, tick: UploadTick, now_ms: int, deadline_ms: int, parameters: Parameters
+    ) -> None:
+        """An upload loses its allowance after `storage_timeout_ms` without a byte or a pause."""
+        timeout_ms = parameters.storage_timeout_ms
+        # Half of the retry margin is for a connection on a full link, or for a move to this node.
+        margin_ms = compute_retry_margin_ms(parameters, parameters.reveal_window_ms)
+        self._last_start_ms = deadline_ms - margin_ms // 2
+        elapsed_ms, self._now_ms = max(0, now_ms - self._now_ms), now_ms
+        self._deadline_ms, self._grace_ms = deadline_ms, tick.grace_ms
+        size, self._received_size = self._received_size, 0
+        self._is_congested = tick.link_bytes_per_s < math.inf
+        self._earned_ms += 1000 * _MAX_PROBE_ADVANTAGE * size / tick.link_bytes_per_s
+        paused_ms = min(elapsed_ms, self._earned_ms) * self._is_congested
+        self._paused_ms += paused_ms
+        self._earned_ms = min(self._earned_ms - paused_ms, timeout_ms)
+        previous, self._uploads, clock_ms = self._uploads, {}, now_ms - self._paused_ms
+        for key, size in tick.sizes.items():
+            upload = previous.get(key)
+            if upload and size != upload.size:
+                upload.advanced_ms = clock_ms
+            if not upload or (now_ms > deadline_ms and clock_ms - upload.advanced_ms > timeout_ms):
+                upload = _Progress(now_ms, self._paused_ms, clock_ms)
+            upload.size, self._uploads[key] = size, upload
+
+    def list_pending_uploads(self) -> list[UploadKey]:
+        """Return the incomplete uploads that can still be timely, once the deadline has passed."""
+        if self._now_ms <= self._deadline_ms:
+            return []
+        return [key for key in self._uploads if self._is_allowed(key, self._now_ms)]
+
+    def stamp_reveal(self, key: UploadKey, arrival_ms: int) -> int:
+        """Return the stamp of a complete upload: the deadline, if it arrived in its allowance."""
+        is_allowed = key in self._uploads and self._is_allowed(key, arrival_ms)
+        return min(arrival_ms, self._deadline_ms) if is_allowed else arrival_ms
+
+    def _is_allowed(self, key: UploadKey, time_ms: int) -> bool:
+        upload = self._uploads[key]
+        allowance_ms = self._grace_ms + min(
+            self._paused_ms - upload.start_paused_ms, MAX_ALLOWANCE_MS
+        )
+        return (
+            upload.start_ms <= self._last_start_ms and time_ms <= self._deadline_ms + allowance_ms
+        )

@@ -1,0 +1,53 @@
+"""Which uploads may end after the reveal deadline, and for how long the seal waits for them."""
+
+import math
+
+import pytest
+
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.rounds.windows import MAX_ALLOWANCE_MS
+from hearthline.storage.allowances import UploadAllowances, UploadTick
+
+DEADLINE_MS, KEY = 60_000, (1, "worker")
+SEND_BY_MS = DEADLINE_MS - Parameters().failover_ms
+LINK = {"link_bytes_per_s": 100_000}
+
+
+def find_expiry_ms(start_ms, bytes_per_s, stall_ms=math.inf, **faults):
+    """Return for how long past the deadline an endless upload could still end as timely."""
+    allowances, now_ms = UploadAllowances(), start_ms
+    while now_ms <= DEADLINE_MS or allowances.list_pending_uploads():
+        if now_ms > DEADLINE_MS:
+            assert allowances.stamp_reveal(KEY, now_ms) == DEADLINE_MS
+        now_ms += 100
+        allowances.record_bytes(bytes_per_s // 10 * (now_ms <= stall_ms))
+        size = int((min(now_ms, stall_ms) - start_ms) * bytes_per_s / 1000)
+        allowances.process_tick(
+            UploadTick({KEY: size}, **faults), now_ms, DEADLINE_MS, Parameters()
+        )
+    assert allowances.stamp_reveal(KEY, now_ms) == now_ms
+    return now_ms - 100 - DEADLINE_MS
+
+
+def test_upload_has_no_allowance_without_a_fault():
+    assert find_expiry_ms(SEND_BY_MS, 100_000) == 0
+
+
+@pytest.mark.parametrize("faults", [LINK, {"grace_ms": 8000}])
+@pytest.mark.parametrize("lead_ms", [2000, 0])
+def test_upload_that_begins_long_after_send_by_has_no_allowance(faults, lead_ms):
+    assert find_expiry_ms(DEADLINE_MS - lead_ms, 100_000, **faults) == 0
+
+
+def test_grace_covers_an_upload_only_while_it_advances():
+    assert find_expiry_ms(SEND_BY_MS, 1000, grace_ms=8000) == 8000
+    assert find_expiry_ms(SEND_BY_MS, 1000, SEND_BY_MS + 1000, grace_ms=8000) == 0
+
+
+def test_upload_that_keeps_pace_with_a_congested_link_has_a_bounded_allowance():
+    assert find_expiry_ms(SEND_BY_MS, 20_000, **LINK) == MAX_ALLOWANCE_MS
+
+
+def test_trickle_or_withheld_byte_on_a_congested_link_does_not_hold_the_seal():
+    assert find_expiry_ms(SEND_BY_MS, 100, **LINK) == 0
+    assert find_expiry_ms(SEND_BY_MS, 100_000, DEADLINE_MS, **LINK) <= 6000
