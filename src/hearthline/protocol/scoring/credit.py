@@ -7,7 +7,6 @@ Open training has no replays, so there a failed test takes both.
 from math import isqrt
 
 import msgspec
-
 from msgspec.structs import replace
 
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
