@@ -53,6 +53,7 @@ def create_pool(directory, options):
         reveal_window_ms=1000 * options.reveal_window_s,
         max_workers=options.workers * 5 // 4,
         min_ticket_bits=0,
+        draw_percent=0 if options.hosted_workers else Parameters().draw_percent,
         plateau_rounds=0,
     )
     pool = synthetic.create_synthetic_pool(directory / "pool", parameters=parameters)
@@ -92,10 +93,13 @@ class Machine:
         if "storage-0" in names:
             groups["storage-0"] = ([names.pop(0)], [])
         count = min(self.options.processes, len(names))
+        hosted_count = self.options.workers * self.options.hosted_workers
         groups |= {f"nodes-{i}": (names[i::count], indexes[i::count]) for i in range(count)}
         for name, (storage_names, validator_indexes) in groups.items():
             arguments = {"storage_names": storage_names, "validator_indexes": validator_indexes}
+            arguments |= {"hosted_count": hosted_count, "round_count": self.options.rounds}
             self.processes.start_node(name, f"{ROLES}:run_nodes", {"pool": self.pool, **arguments})
+        return [self.pool.path / f"workers-{name}.json" for name in names if hosted_count]
 
     def start_workers(self, info):
         indexes, count = range(self.options.workers)[self.share], self.options.processes
@@ -141,7 +145,8 @@ class Machine:
             victims += (2 * names)[first : first + options.crash_coordinators]
         await asyncio.sleep((fault_ms - client.get_pool_time_ms()) / 1000)
         for name in set(victims) & set(self.processes.names):
-            self.processes.kill_node(name)
+            is_silent = options.silent_crash and name in own_names
+            (self.processes.pause_node if is_silent else self.processes.kill_node)(name)
         if options.pause_s:
             for name in set(own_names) - set(victims):
                 self.processes.pause_node(name)
@@ -157,8 +162,8 @@ class Machine:
             self.processes.start_node(config.name, target, arguments)
         info = await client.get_pool()
         await client.get_status()
-        self.start_nodes()
-        paths = self.start_workers(info)
+        paths = self.start_nodes()
+        paths += [] if self.options.hosted_workers else self.start_workers(info)
         await self.wait_until(lambda: all(path.exists() for path in paths))
         await self.join_first_round()
         await self.wait_until(lambda: client.latest_status.round_number)
@@ -200,7 +205,7 @@ def summarize_round(summary, workers, samples):
     header, timeline_ms = summary["header"], summary["diagnostics"]["timeline_ms"]
     deadline_ms = timeline_ms["reveal_deadline"] - header["extension_ms"]
     workers = [row for row in workers if row["round_number"] == header["round_number"]]
-    connection_count, loop_percents = 0, {}
+    connection_count, loop_percents, loop_cpu_s = 0, {}, {}
     for name, rows in sorted(samples.items()):
         times_ms, cpu_s, counts = np.array(rows).T
         bounds_ms = (deadline_ms - PEAK_LEAD_MS, timeline_ms["final"])
@@ -208,6 +213,9 @@ def summarize_round(summary, workers, samples):
         starts_ms = np.arange(timeline_ms["commit_deadline"], bounds_ms[1] + LOOP_WINDOW_MS, 100)
         start_s, end_s = np.interp([starts_ms, starts_ms + LOOP_WINDOW_MS], times_ms, cpu_s)
         loop_percents[name] = round(100 * 1000 * max(end_s - start_s) / LOOP_WINDOW_MS)
+        commit_ms = timeline_ms["commit_deadline"]
+        ends_ms = (min(timeline_ms.values()), commit_ms, *bounds_ms[:1], deadline_ms, bounds_ms[1] + 1000)
+        loop_cpu_s[name] = np.diff(np.interp(ends_ms, times_ms, cpu_s)).round(2).tolist()
 
     def compute_percentiles(field, *percents):
         values = [row[field] for row in workers if field in row] or [np.nan]
@@ -222,6 +230,7 @@ def summarize_round(summary, workers, samples):
         "deadline_to_result_s": compute_percentiles("result_s", 0, 50, 100),
         "new_connection_count": connection_count,
         "max_loop_percent": loop_percents,
+        "loop_cpu_s": loop_cpu_s,  # commit window, early reveals, last 10 s, after the deadline
         "timeline_ms": {k: v - deadline_ms for k, v in timeline_ms.items() if v > deadline_ms},
     }
 
@@ -246,6 +255,8 @@ def parse_options():
     run.add_argument("--hosts", type=lambda text: text.split(","), default=["127.0.0.1"])
     run.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True)
     run.add_argument("--log-archive", action=argparse.BooleanOptionalAction, default=True)
+    run.add_argument("--hosted-workers", action="store_true", help="they need no connections")
+    run.add_argument("--silent-crash", action="store_true", help="pause the crashing coordinators")
     for name, default, description in (
         ("machine-index", 0, "of this machine in --hosts"),
         ("base-port", 7400, "with several hosts, the first of consecutive ports"),

@@ -25,7 +25,7 @@ from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.client.wire import CommitRequest
 from hearthline.protocol.committees.entries import SumEntry
-from hearthline.protocol.crypto import Signed
+from hearthline.protocol.crypto import Signed, get_public_key
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Reveal
 from hearthline.service.connections import raise_open_file_limit
@@ -41,6 +41,7 @@ from tests.support import synthetic_pool as synthetic
 BURST_SHARE = 0.7  # of the reveals, at a rising rate in the last quarter of the window
 LAST_SEND_LEAD_S = 1.0
 JOINING_NODE_COUNT = 14  # storage nodes that log the mean and the model
+REPORT_DELAY_S = 3  # so that a node's report does not delay the others of its process
 COPY_DURATION_S = 0.25  # stands for the replication of an update
 
 
@@ -54,15 +55,18 @@ def create_context(pool, name):
     return NodeContext(pool, name, store, coordinator, peers)
 
 
-async def run_storage(pool, context):
+async def run_storage(pool, context, run_hosted_workers):
     coordinator, heartbeats = context.coordinator, HeartbeatLogger(context)
     holders = (context.name, *(node.name for node in random.sample(pool.config.storage, 2)))
 
     async def store_copies(blob, location, is_urgent):
         return replace(blob, holders=holders)
 
-    async def log_reveal(request):
+    async def handle_reveal(request):
         message = await service.read_message(request, Signed[Reveal])
+        return service.encode_response(await log_reveal(message))
+
+    async def log_reveal(message):
         key, arrival_ms = (message.body.round_number, message.key), heartbeats.read_clock_ms()
         heartbeats.planner.reveal_arrivals_ms[key] = arrival_ms
         try:
@@ -74,7 +78,7 @@ async def run_storage(pool, context):
         finally:
             heartbeats.planner.reveal_arrivals_ms.pop(key, None)
         outcome.raise_refusal()
-        return service.encode_response(outcome.receipt)
+        return outcome.receipt
 
     async def log_models():
         for number in itertools.count(1):
@@ -82,7 +86,7 @@ async def run_storage(pool, context):
             await synthetic.store_model(coordinator, number)
 
     application = service.create_application("storage")
-    application.router.add_post("/reveals", log_reveal)
+    application.router.add_post("/reveals", handle_reveal)
     replicator, ingress = SimpleNamespace(store_copies=store_copies), Ingress(context, heartbeats)
     HomeService(context, replicator, heartbeats, ingress).add_routes(application)
     LogArchiveService(context, None, RoundFile(context)).add_routes(application)
@@ -95,6 +99,7 @@ async def run_storage(pool, context):
         await context.wait_for_status()
         tasks.create_task(ingress.advance_read_time())
         tasks.create_task(heartbeats.send_heartbeats())
+        tasks.create_task(run_hosted_workers(context, log_reveal))
         if context.name in [node.name for node in pool.config.storage[:JOINING_NODE_COUNT]]:
             tasks.create_task(log_models())
 
@@ -120,15 +125,70 @@ async def run_validator(pool, index, contexts):
             status = await client.get_status(status.version)
 
 
-async def run_nodes(pool, storage_names, validator_indexes):
-    """Run storage nodes, and validators whose sums those nodes log."""
+async def run_hosted_round(context, log_reveal, keys, number):
+    """Return what the workers `keys` observe, if their home makes its calls without them."""
+    client, pool_id = context.coordinator, context.pool_id
+    opening = context.opening
+    deadlines, parameters = opening.deadlines, opening.parameters
+
+    async def run_hosted_worker(index):
+        result = {"round_number": number}
+        try:
+            lead_ms = random.uniform(0.6, 1) * parameters.commit_window_ms
+            await sleep_until(client, deadlines.commit_deadline_ms - lead_ms)
+            await reserve_slot(client, synthetic.derive_key("worker", index), pool_id, opening)
+            submission = synthetic.build_submission(pool_id, opening, index)
+            lead_ms = random.uniform(0.1, 0.6) * parameters.commit_window_ms
+            await sleep_until(client, deadlines.commit_deadline_ms - lead_ms)
+            arrival_ms = client.get_pool_time_ms()
+            (await client.check_commit(submission.commit, arrival_ms)).raise_refusal()
+            await client.submit_commit(submission.commit, (context.name,), arrival_ms)
+            context.unrevealed_commits[submission.key] = submission.commit.body
+            lead_ms = 1000 * draw_reveal_lead_s(parameters.reveal_window_ms / 1000)
+            await sleep_until(client, deadlines.reveal_deadline_ms - lead_ms)
+            await context.wait_for_seeds(number)
+            start_s = time.monotonic()
+            await log_reveal(submission.reveal)
+            return result | {"acknowledgement_s": time.monotonic() - start_s}
+        except RefusedError as error:
+            return result | {"refusal": error.code}
+
+    async def measure_result_s():
+        await context.wait_for_seeds(number)
+        await client.wait_for_worker_results(number, list(keys.values()))
+        return (client.get_pool_time_ms() - deadlines.reveal_deadline_ms) / 1000
+
+    result_s, *results = await asyncio.gather(measure_result_s(), *map(run_hosted_worker, keys))
+    return [result | {"result_s": result_s} for result in results]
+
+
+async def run_nodes(pool, storage_names, validator_indexes, hosted_count, round_count):
+    """Run storage nodes, validators whose sums those nodes log, and their hosted workers."""
+
+    async def run_hosted_workers(context, log_reveal):
+        names, results = [node.name for node in pool.config.storage[1:]], []
+        if hosted_count and context.name in names:
+            indexes = range(names.index(context.name), hosted_count, len(names))
+            keys = {i: get_public_key(synthetic.derive_key("worker", i)) for i in indexes}
+            (output_path := pool.path / f"workers-{context.name}.json").touch()
+            for number in range(1, round_count + 1):
+                await context.wait_for_status(lambda item, n=number: item.round_number >= n)
+                results += await run_hosted_round(context, log_reveal, keys, number)
+            await asyncio.sleep(REPORT_DELAY_S)
+            write_results(output_path, results)
+
     raise_open_file_limit()
     gc.disable()  # a collection would pause all nodes of this process together
     contexts = [create_context(pool, name) for name in storage_names]
     await asyncio.gather(
-        *(run_storage(pool, context) for context in contexts),
+        *(run_storage(pool, context, run_hosted_workers) for context in contexts),
         *(run_validator(pool, index, contexts) for index in validator_indexes),
     )
+
+
+def write_results(output_path, results):
+    output_path.with_suffix(".new").write_text(json.dumps(results))
+    output_path.with_suffix(".new").rename(output_path)
 
 
 def draw_reveal_lead_s(window_s):
@@ -206,9 +266,6 @@ async def run_workers(pool, info, indexes, round_count, output_path):
             for home, index in zip(homes, indexes, strict=True)
         )
     )
-    output_path.with_suffix(".new").write_text(
-        json.dumps([row for rows in results for row in rows])
-    )
-    output_path.with_suffix(".new").rename(output_path)
+    write_results(output_path, [row for rows in results for row in rows])
     with suppress(asyncio.CancelledError):
         await asyncio.Event().wait()  # closing the connections would delay other workers
