@@ -214,7 +214,13 @@ def summarize_round(summary, workers, samples):
         start_s, end_s = np.interp([starts_ms, starts_ms + LOOP_WINDOW_MS], times_ms, cpu_s)
         loop_percents[name] = round(100 * 1000 * max(end_s - start_s) / LOOP_WINDOW_MS)
         commit_ms = timeline_ms["commit_deadline"]
-        ends_ms = (min(timeline_ms.values()), commit_ms, *bounds_ms[:1], deadline_ms, bounds_ms[1] + 1000)
+        ends_ms = (
+            min(timeline_ms.values()),
+            commit_ms,
+            *bounds_ms[:1],
+            deadline_ms,
+            bounds_ms[1] + 1000,
+        )
         loop_cpu_s[name] = np.diff(np.interp(ends_ms, times_ms, cpu_s)).round(2).tolist()
 
     def compute_percentiles(field, *percents):

@@ -5,6 +5,7 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
+from msgspec.structs import replace
 
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
@@ -19,7 +20,7 @@ from hearthline.coordinator.replication.log import (
     chain_record,
 )
 from hearthline.coordinator.writer import Writer
-from hearthline.protocol.entries import SetPaused
+from hearthline.protocol.entries import HeartbeatEntry, SetPaused
 from hearthline.protocol.parameters import Parameters
 from tests.coordinator.test_replica import append_batch
 from tests.support.refusals import get_refusal_code
@@ -132,3 +133,40 @@ async def test_writer_that_applied_the_final_record_must_confirm_it(simulation, 
     append_batch(replica, proposals=[Proposal("id", simulation.log[-1].entries)])
     with pytest.raises(LogDivergedError):
         append_batch(replica, header_digest=previous_digest, applied_index=replica.position.index)
+
+
+async def test_confirmation_does_not_wait_for_the_appends_in_flight(simulation, node):
+    _, requests = await start_appends(node, simulation.log[-1].entries, [SetPaused(True)])
+    commit_requests(requests[:-1])
+    record, _ = await asyncio.wait_for(node.log.requests.get(), 60)
+    assert decode_batch(record).is_confirmation
+    assert record.position.index == requests[-1][0].position.index + 1
+
+
+async def test_log_continues_without_an_opening_while_results_are_sent(
+    simulation, node, monkeypatch
+):
+    replica = node.replica
+    for name in ("LOG_CYCLE_S", "MAX_PUBLICATION_S"):
+        monkeypatch.setattr(f"hearthline.coordinator.replica.{name}", 3600)
+    await commit_until_applied(node, node.writer.propose_entries(simulation.log[-1].entries))
+    await commit_until_applied(node, node.writer.propose_entries([SetPaused(False)]))
+    assert replica.machine.get_opening() is None
+    replica.publication_end_time = 0
+    while replica.machine.get_opening() is None:
+        await commit_until_applied(node, node.writer.propose_entries([SetPaused(False)]))
+    replica.database.flush_changes()
+    assert (await replica.database.run_query(read_snapshot)).checkpoint.final_round_number == 1
+
+
+@pytest.mark.parametrize("is_closing", [False, True])
+async def test_closing_heartbeat_is_not_logged_before_its_deadline(node, monkeypatch, is_closing):
+    status, delays_s = node.replica.get_status(), []
+    status = replace(status, now_ms=status.reveal_deadline_ms - 30)
+    monkeypatch.setattr(node.replica, "get_status", lambda: status)
+    heartbeat = HeartbeatEntry("storage-0", status.reveal_deadline_ms + is_closing)
+    with monkeypatch.context() as patch:
+        patch.setattr(asyncio.get_running_loop(), "call_later", lambda s, *_: delays_s.append(s))
+        node.writer.propose_entries([heartbeat])
+    assert node.writer.pending_count == (not is_closing)
+    assert [delay_s > 0.03 for delay_s in delays_s] == [True] * is_closing

@@ -2,6 +2,7 @@ import asyncio
 import os
 import shutil
 import ssl
+import zlib
 from contextlib import AsyncExitStack
 
 import aiohttp
@@ -9,7 +10,7 @@ import msgspec
 import psutil
 import pytest
 
-from hearthline.coordinator.replication import etcd_process, supervisor
+from hearthline.coordinator.replication import etcd_log, etcd_process, supervisor
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.coordinator.replication.etcd_client import request_json
 from hearthline.coordinator.replication.factory import open_configured_log
@@ -212,3 +213,12 @@ def test_unsupported_etcd_on_the_path_does_not_hide_a_supported_one(tmp_path, mo
     path.chmod(0o700)
     monkeypatch.setenv("PATH", str(tmp_path), prepend=os.pathsep)
     assert etcd_process.find_binary("etcd") == expected
+
+
+async def test_record_that_an_earlier_release_compressed_is_read(logs, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr(etcd_log, "_COMPRESSOR", zlib)
+        first = await logs[0].append_record(LOG_START, b"zlib")
+    second = await logs[0].append_record(first.position, b"zstd")
+    assert await logs[0].read_records(LOG_START, 60) in ([first], [first, second])
+    assert await logs[0].read_records(first.position, 60) == [second]

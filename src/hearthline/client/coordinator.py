@@ -146,14 +146,19 @@ class CoordinatorClient(StatusClient):
         self, round_number: int, keys: Sequence[PublicKey]
     ) -> list[msgspec.Raw]:
         """Wait until the round is final, and return each key's `WorkerResult`. Needs a token."""
-        results: list[msgspec.Raw] = []
-        while page := keys[len(results) : len(results) + MAX_ENTRIES_PER_REQUEST]:
-            wait_ms = self.choose_wait_ms()
-            path = f"/internal/v1/rounds/{round_number}/worker-results?wait_ms={wait_ms}"
-            request = Request(path, msgspec.json.encode(page), wait_ms=wait_ms)
-            decoder = create_decoder(list[msgspec.Raw] | None)
-            results += await self._transport.send_request(request, decoder.decode) or ()
-        return results
+
+        async def wait_for_page(start: int) -> list[msgspec.Raw]:
+            body = msgspec.json.encode(keys[start : start + MAX_ENTRIES_PER_REQUEST])
+            decode, results = create_decoder(list[msgspec.Raw] | None).decode, None
+            while results is None:
+                wait_ms = self.choose_wait_ms()
+                path = f"/internal/v1/rounds/{round_number}/worker-results?wait_ms={wait_ms}"
+                request = Request(path, body, wait_ms=wait_ms)
+                results = await self._transport.send_request(request, decode)
+            return list(results)
+
+        starts = range(0, len(keys), MAX_ENTRIES_PER_REQUEST)
+        return [item for page in await asyncio.gather(*map(wait_for_page, starts)) for item in page]
 
     async def get_update_explanation(self, round_number: int, key: PublicKey) -> str:
         """Return why the update of `key` earned zero, is deferred or was not merged, if so."""

@@ -1,6 +1,8 @@
 """Final rounds: the latest one from memory, earlier ones from the database."""
 
 from collections import defaultdict
+from collections.abc import Sequence
+from sqlite3 import Connection
 
 import msgspec
 from msgspec import Raw
@@ -79,17 +81,36 @@ class Archive:
             return None
         return IndexedResult(index, Raw(msgspec.json.encode(latest.results[kind][index])))
 
-    async def get_worker_result(self, round_number: int, key: PublicKey) -> dict[str, object]:
-        """Return the fields of the `WorkerResult` of `key` in a round that is over."""
-        found = await self.find_result(round_number, "updates", key)
-        result = None if found is None else found.result
-        if self._latest is not None and self._latest.number == round_number:
-            return {"result": result, "transfers": self._latest.transfers.get(key, [])}
-        transfers = await self._database.run_query(round_tables.read_transfers, round_number, key)
-        return {"result": result, "transfers": transfers}
+    async def list_worker_results(
+        self, round_number: int, keys: Sequence[PublicKey]
+    ) -> list[dict[str, object]]:
+        """Return the fields of the `WorkerResult` of each of `keys` in a round that is over."""
+        if (latest := self._latest) is None or latest.number != round_number:
+            return await self._database.run_query(_read_worker_results, round_number, keys)
+        results, indexes = latest.results["updates"], latest.indexes["updates"]
+        return [
+            {
+                "result": results[indexes[key]] if key in indexes else None,
+                "transfers": latest.transfers.get(key, ()),
+            }
+            for key in keys
+        ]
 
     async def _read_metadata(self, round_number: int) -> RoundMetadata:
         metadata = await self._database.run_query(round_tables.read_metadata, round_number)
         if metadata is None:
             raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} was lost in a restore")
         return metadata
+
+
+def _read_worker_results(
+    connection: Connection, round_number: int, keys: Sequence[PublicKey]
+) -> list[dict[str, object]]:
+    rows = (round_tables.read_result(connection, round_number, "updates", key) for key in keys)
+    return [
+        {
+            "result": None if row is None else row.result,
+            "transfers": round_tables.read_transfers(connection, round_number, key),
+        }
+        for key, row in zip(keys, rows, strict=True)
+    ]

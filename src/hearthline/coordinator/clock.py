@@ -8,7 +8,7 @@ from hearthline.timing import LOG_CYCLE_S, LOG_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 SLEW_RATE = 0.05  # share of real time by which a clock that is ahead of the writer's slows down
 MAX_SLEW_MS = 100  # per batch, since the first one after a pause is as old as the pause
-MAX_APPENDS_IN_FLIGHT = 4  # of one writer
+MAX_APPENDS_IN_FLIGHT = 8  # of one writer
 
 
 class PoolClock:

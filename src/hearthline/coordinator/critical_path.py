@@ -2,6 +2,7 @@
 
 import asyncio
 import gc
+import time
 
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.timing import (
@@ -14,7 +15,15 @@ from hearthline.protocol.records import Phase
 # Python's 700 promotes the objects of every waiting request, which causes full collections.
 YOUNG_OBJECT_COUNT = 20_000
 _PEAK_SHARE = 1 / 8  # at the end of the reveal window, in which half of a burst arrives
-_PEAK_OBJECT_COUNT = 2_000_000  # more than the end of a round with 20,000 workers allocates
+
+
+def is_round_ending(replica: Replica) -> bool:
+    """Return whether the peak of the reveals has begun, and the results are not yet sent."""
+    status, machine = replica.get_status(), replica.machine
+    remaining_ms = status.reveal_deadline_ms - status.now_ms
+    is_peak = 0 <= remaining_ms < _PEAK_SHARE * machine.parameters.reveal_window_ms
+    is_publishing = replica.has_unconfirmed_round or time.monotonic() < replica.publication_end_time
+    return (is_peak and status.phase is Phase.REVEAL) or machine.is_finalizing or is_publishing
 
 
 async def schedule_collections(replica: Replica) -> None:
@@ -24,14 +33,10 @@ async def schedule_collections(replica: Replica) -> None:
     """
     was_busy = False
     while True:
-        status = replica.get_status()
-        remaining_ms = status.reveal_deadline_ms - status.now_ms
-        is_revealing = status.phase is Phase.REVEAL
-        if is_revealing:
+        if replica.get_status().phase is Phase.REVEAL:
             replica.archive.release_round()
-        peak_ms = _PEAK_SHARE * replica.machine.parameters.reveal_window_ms
-        is_busy = replica.machine.is_finalizing or (is_revealing and remaining_ms < peak_ms)
-        gc.set_threshold(_PEAK_OBJECT_COUNT if is_busy or was_busy else YOUNG_OBJECT_COUNT)
+        is_busy = is_round_ending(replica)
+        gc.set_threshold(0 if is_busy or was_busy else YOUNG_OBJECT_COUNT)
         was_busy = is_busy
         await asyncio.sleep(MAINTENANCE_INTERVAL_S)
 

@@ -138,7 +138,7 @@ async def list_worker_results(
     number, archive = parameters.round_number, coordinator.replica.archive
     if await get_header(coordinator, parameters, is_streamed) is None:
         return None
-    return [await archive.get_worker_result(number, key) for key in message]
+    return await archive.list_worker_results(number, message)
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/reveal-checks", Outcome, caller="storage")

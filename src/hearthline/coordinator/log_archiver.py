@@ -37,7 +37,7 @@ from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.records import Phase
-from hearthline.timing import CHECK_INTERVAL_S, RESEND_TIMEOUT_S
+from hearthline.timing import CHECK_INTERVAL_S, LOG_CYCLE_S, RESEND_TIMEOUT_S
 
 _FILE_COPIES_DIRECTORY = "operator-files"
 
@@ -210,7 +210,8 @@ class LogArchiver:
             elif self._is_state_outdated():
                 delay_s = min(ARCHIVE_DELAY_S, replica.machine.parameters.commit_window_ms / 4000)
                 delay_s *= 1 if replica.writer == self._name else 2  # the writer uploads the round
-                due_time = min(due_time, time.monotonic() + delay_s)
+                opening_time = replica.publication_end_time + LOG_CYCLE_S
+                due_time = min(due_time, max(time.monotonic() + delay_s, opening_time))
             wait_s = due_time - time.monotonic()
             if wait_s <= 0 and self._can_upload():
                 return

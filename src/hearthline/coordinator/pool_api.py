@@ -143,7 +143,7 @@ async def get_publication(
     publication = await coordinator.response_cache.get_value(cache_key, sign_publication)
     is_requested = parameters.round_number == number
     if parameters.key and is_requested and (await _read_published_header(coordinator, number))[0]:
-        result = await replica.archive.get_worker_result(number, parameters.key)
+        (result,) = await replica.archive.list_worker_results(number, [parameters.key])
     return PublicationResponse(status.now_ms, publication, result)
 
 
@@ -265,7 +265,7 @@ async def get_statement(coordinator: Coordinator, parameters: _StatementQuery) -
     if replica.is_round_over(number):
         opening = replica.machine.get_opening()
         metadata = await replica.archive.get_metadata(number)
-        statement |= await replica.archive.get_worker_result(number, parameters.key)
+        statement |= (await replica.archive.list_worker_results(number, [parameters.key]))[0]
         statement["header"] = metadata.header
         statement["signature"] = metadata.unhashed_fields.get("signature")
         statement["next_opening"] = opening and replace(opening, validators=())

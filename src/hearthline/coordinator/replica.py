@@ -32,6 +32,7 @@ from hearthline.coordinator.replication.log import (
     LogRecord,
     LogTrimmedError,
 )
+from hearthline.coordinator.timing import MAX_PUBLICATION_S
 from hearthline.protocol.committees.records import TreeView
 from hearthline.protocol.crypto import Signature, compute_digest, derive_signing_key, sign_message
 from hearthline.protocol.entries import Batch, Entry, PayoutAddressEntry, RecordSettlement
@@ -183,10 +184,9 @@ class Replica:
         """Publish and store the round that the last record made final, if any."""
         if (record := self._unconfirmed) is not None:
             self._unconfirmed, self._is_checkpoint_due = None, True
-            # The next opening, heartbeats and the database wait until all sites have answered.
-            max_duration_s = self.machine.parameters.storage_timeout_ms / 1000 / 4
+            # The next opening, the checkpoint and the database wait until all sites have answered.
             duration_s = LOG_CYCLE_S + record.header.commit_count / RESULTS_PER_S
-            end_time = time.monotonic() + min(duration_s, max_duration_s)
+            end_time = time.monotonic() + min(duration_s, MAX_PUBLICATION_S)
             self.publication_end_time = self.database.earliest_write_time = end_time
             self.archive.add_round(record)
             _logger.info("round %d is final", record.header.round_number)
@@ -209,7 +209,9 @@ class Replica:
             self._check_outdated_round(may_skip=False)
             self._check_header_digest(batch)
             self.frozen_replay = None
-            self.confirm_round(defers_checkpoint=batch.is_confirmation)
+            self.confirm_round(
+                defers_checkpoint=batch.is_confirmation or self._is_publishing(batch)
+            )
             index = batch.applied_index
             index = self.position.index if index is msgspec.UNSET else index
             self.clock.observe_timestamp(batch.time_ms, self.clock.compute_max_age_ms(index))
@@ -220,7 +222,7 @@ class Replica:
             del self._stored_outcomes[next(iter(self._stored_outcomes))]
         self.database.add_record(record, batch.format_version)
         is_checkpoint_due = self.position.index - self._checkpoint_index >= CHECKPOINT_INTERVAL
-        is_checkpoint_due &= not self.has_unconfirmed_round
+        is_checkpoint_due &= not (self.has_unconfirmed_round or self._is_checkpoint_due)
         if round_record is not None:
             self._unconfirmed, self._final_index = round_record, self.position.index
         elif is_checkpoint_due and not (isinstance(batch, FrozenBatch) or batch.is_confirmation):
@@ -232,6 +234,12 @@ class Replica:
         if self.machine.status_version != previous_version:
             self.waiters.notify_topic("status")
             self.public_waiters.notify_topic("status")
+
+    def _is_publishing(self, batch: LogBatch[Proposal[Entry]]) -> bool:
+        """Return whether the latest round's results are being sent, and `batch` opens no round."""
+        max_number, next_number = batch.max_round_number, self.machine.pool.next_round_number
+        may_open = max_number is None or max_number >= next_number
+        return not may_open and time.monotonic() < self.publication_end_time
 
     def _precedes_finality(self, batch: LogBatch[Proposal[Entry]]) -> bool:
         """Return whether `batch` was sent before its writer computed the unconfirmed header."""

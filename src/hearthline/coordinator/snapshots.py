@@ -9,6 +9,7 @@ import msgspec
 
 from hearthline.client.failover import FailoverOperation, FailoverPolicy, NodeHealth, NodeRequest
 from hearthline.coordinator.changes import LedgerChange
+from hearthline.coordinator.critical_path import is_round_ending
 from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import Snapshot
 from hearthline.coordinator.ledger_tables import count_settlements, read_summaries
@@ -40,12 +41,13 @@ def compute_trim_index(durable_indexes: list[int], coordinator_count: int) -> in
 async def run_trimming(name: str, log: Log, replica: Replica, peers: Peers) -> None:
     """While coordinator `name` is the writer, trim what a majority held one interval earlier.
 
-    This delay lets a briefly stalled coordinator catch up without a snapshot.
+    This delay lets a briefly stalled coordinator catch up without a snapshot. Around the reveal
+    deadline, coordinators lag most and a snapshot costs most, so nothing is trimmed.
     """
     trim_index = 0
     while True:
         await asyncio.sleep(MAINTENANCE_INTERVAL_S)
-        if replica.writer != name:
+        if replica.writer != name or is_round_ending(replica):
             trim_index = 0
             continue
         indexes = [replica.database.durable_index, *(await peers.fetch_durable_indexes()).values()]

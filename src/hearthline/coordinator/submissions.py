@@ -54,7 +54,7 @@ from hearthline.service.admission import AdmissionQueue
 
 # Further messages wait here. A longer queue at the writer would delay heartbeats, hold duplicates,
 # and be forwarded again in each takeover that its own delay causes.
-MAX_PROPOSED_MESSAGES = 1024
+MAX_PROPOSED_MESSAGES = 2048
 WORKER_MESSAGES_PER_ITERATION = 64  # all workers reserve at once, which must not delay heartbeats
 
 _WorkerEntry = ReservationEntry | CommitEntry

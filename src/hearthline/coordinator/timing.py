@@ -1,16 +1,16 @@
 """A coordinator's durations. Safety needs none of them."""
 
 # Every append and barrier is a write of all members, so requests are collected for an interval.
-MIN_BATCH_INTERVAL_S = 0.02  # at a deadline
+MIN_BATCH_INTERVAL_S = 0.02  # at a deadline, after a full batch, and while an append is in flight
 MAX_BATCH_INTERVAL_S = 0.1  # long before one
 # From the reveal deadline to finality, each of about ten dependent answers waits for the interval.
 FINALIZING_BATCH_INTERVAL_S = 0.01
-PIPELINED_BATCH_INTERVAL_S = 0.03  # the same while an append is in flight, as between two sites
 
 PROBE_INTERVAL_S = 0.4  # of idle barriers, which detect a lost quorum, and of storage probes
 ETCD_TIMEOUT_S = 5.0  # equals etcd's own for a request, to which etcd adds two election timeouts
 DISK_TIMEOUT_S = 5.0  # of one transaction or read, after which the coordinator is unhealthy
 MAINTENANCE_INTERVAL_S = 3.0  # of flushes, trims, repairs and other work that nothing waits for
+MAX_PUBLICATION_S = 3.0  # from finality until the next opening, in which homes fetch the results
 ARCHIVE_DELAY_S = 2.0  # after a round's end, in which clients have the storage nodes to themselves
 ARCHIVE_REPAIR_INTERVAL_S = 10.0  # between comparisons of the log archive's copies
 TIMER_MARGIN_S = 0.0015  # uvloop's timers can be this early; waiting for the rest would spin

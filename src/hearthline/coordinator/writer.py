@@ -36,17 +36,19 @@ from hearthline.coordinator.timing import (
     FINALIZING_BATCH_INTERVAL_S,
     MAX_BATCH_INTERVAL_S,
     MIN_BATCH_INTERVAL_S,
-    PIPELINED_BATCH_INTERVAL_S,
+    TIMER_MARGIN_S,
 )
 from hearthline.protocol.entries import Entry, HeartbeatEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.records import Phase
+from hearthline.protocol.records import Phase, Status
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.scheduler import Scheduler
-from hearthline.timing import MIN_RETRY_DELAY_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
+from hearthline.timing import LOG_CYCLE_S, MIN_RETRY_DELAY_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
 MAX_PROPOSAL_SIZE = 2**20
-MAX_BATCH_SIZE = 7 * 2**17  # a batch ends with the proposal that reaches this size
+# A batch ends with the proposal that reaches this size. etcd's gateway parses such a batch in less
+# than MIN_BATCH_INTERVAL_S, so that its successor does not overtake it.
+MAX_BATCH_SIZE = 2**18
 BATCHES_UNTIL_DEADLINE = 100  # between its bounds, the batch interval shrinks as a deadline nears
 
 _logger = logging.getLogger(__name__)
@@ -58,6 +60,7 @@ class _Append(NamedTuple):
     position: LogPosition
     proposal_ids: list[str]
     start_time: float
+    is_confirmation: bool
     result: Awaitable[LogRecord | None]
 
 
@@ -79,7 +82,7 @@ class Writer:
         self._replica = replica
         self._reader = reader
         self._peers = peers
-        self._get_max_round_number = get_max_round_number
+        self._get_archived_round_number = get_max_round_number
         self._id_prefix = secrets.token_urlsafe(9)
         self._id_counter = itertools.count()
         # A proposal stays in `_queued` or `_forwarded` until the replica applies it.
@@ -88,6 +91,8 @@ class Writer:
         self._forward_target: str | None = None
         self._has_forward_failed = False
         self._append_time = 0.0
+        self._was_batch_full = False
+        self._may_have_batch = asyncio.Event()  # wakes `_pipeline_appends`
         self._next_forward_time = 0.0
         self._futures: dict[str, tuple[asyncio.Future[AppliedProposal], float]] = {}
         self._scheduler = Scheduler()
@@ -123,10 +128,12 @@ class Writer:
             if status.phase is Phase.REVEAL:  # reveals have arrived while the pool time stood still
                 time_ms = min(heartbeat.sent_ms, status.reveal_deadline_ms + 1)
                 self._replica.clock.observe_storage_time(time_ms)
-        if proposal.id not in self._forwarded:
-            if not self._queued:
-                self._wake_appender()
-            self._queued[proposal.id] = Raw(encoded)
+            delay_s = compute_closing_delay_s(status, heartbeat)
+            if delay_s and self._forward_target is None:  # a follower's clock lags the writer's
+                loop = asyncio.get_running_loop()
+                loop.call_later(delay_s, self._add_proposal, proposal.id, encoded)
+                return
+        self._add_proposal(proposal.id, encoded)
 
     async def run_appends(self) -> None:
         """Append or forward proposals until cancelled."""
@@ -151,6 +158,30 @@ class Writer:
                         self._reader.record_append_failure(position, reason)
                         self._fail_proposals(reason)
                         await asyncio.sleep(MIN_RETRY_DELAY_S)
+
+    def _add_proposal(self, proposal_id: str, encoded: bytes) -> None:
+        if proposal_id not in self._forwarded:
+            if not self._queued:
+                self._wake_appender()
+            self._queued[proposal_id] = Raw(encoded)
+            self._may_have_batch.set()
+
+    def _get_max_round_number(self) -> int | None:
+        """Return the last round that may open. An opening blocks the loop, so results go first."""
+        if time.monotonic() < self._replica.publication_end_time:
+            return self._replica.machine.pool.next_round_number - 1
+        return self._get_archived_round_number()
+
+    def _get_batch_interval_s(self) -> float:
+        """Return the least time between two appends."""
+        if self._replica.machine.is_finalizing:
+            return FINALIZING_BATCH_INTERVAL_S
+        if self._was_batch_full:
+            return MIN_BATCH_INTERVAL_S
+        status = self._replica.get_status()
+        deadlines_ms = [item for item in list_deadlines(status) if item >= status.now_ms]
+        interval_s = (min(deadlines_ms, default=0) - status.now_ms) / 1000 / BATCHES_UNTIL_DEADLINE
+        return min(max(interval_s, MIN_BATCH_INTERVAL_S), MAX_BATCH_INTERVAL_S)
 
     def _create_proposal_id(self) -> str:
         return f"{self._id_prefix}{next(self._id_counter)}"
@@ -187,7 +218,7 @@ class Writer:
         if (now := time.monotonic()) < self._next_forward_time:
             return
         while target and self._queued:
-            self._next_forward_time = now + get_batch_interval_s(self._replica) / 2
+            self._next_forward_time = now + self._get_batch_interval_s() / 2
             proposals = _select_batch(self._queued.items())
             for proposal_id in proposals:
                 self._forwarded[proposal_id] = (self._queued.pop(proposal_id), now)
@@ -197,18 +228,21 @@ class Writer:
         """Return the monotonic time at which this coordinator should append."""
         replica = self._replica
         is_urgent = replica.has_unconfirmed_round or self._reader.describe_failure() is not None
-        max_round_number = self._get_max_round_number()
-        tick_ms = 0 if is_urgent else replica.machine.get_tick_interval_ms(max_round_number)
-        tick_time = replica.applied_time + tick_ms / 1000
+        tick_times = [
+            max(replica.applied_time + replica.machine.get_tick_interval_ms(number) / 1000, start)
+            for number, start in (
+                (self._get_max_round_number(), 0),
+                (self._get_archived_round_number(), replica.publication_end_time),
+            )
+        ]
+        tick_time = replica.applied_time if is_urgent else min(tick_times)
         if self._forward_target is None:
-            batch_time = self._append_time + get_batch_interval_s(replica)
-            due_time = min(tick_time, batch_time) if self._queued else tick_time
-            return max(due_time, replica.publication_end_time)
+            batch_time = self._append_time + self._get_batch_interval_s()
+            return min(tick_time, batch_time) if self._queued else tick_time
         if self._has_forward_failed:
             return 0.0
         _, forward_time = next(iter(self._forwarded.values()), (None, math.inf))
         due_time = min(tick_time, max(forward_time, replica.applied_time))
-        due_time = max(due_time, replica.publication_end_time)
         return min(due_time + STALL_TIMEOUT_S, forward_time + RESEND_TIMEOUT_S)
 
     async def _confirm_takeover(self) -> bool:
@@ -232,6 +266,7 @@ class Writer:
             while appends and (record := await appends[0].result) is not None:
                 replica.apply_records([record])
                 self._reader.record_barrier(appends.pop(0).start_time)
+                self._may_have_batch.set()
         finally:
             pipelining.cancel()
         self.conflict_count += bool(appends)
@@ -242,25 +277,29 @@ class Writer:
         """Start further appends and add them to `appends`, until cancelled."""
         with ExitStack() as stack:
             while True:
-                await asyncio.sleep(PIPELINED_BATCH_INTERVAL_S)
-                if not self._may_pipeline(appends):
-                    continue
-                self._run_scheduler()
-                if self._select_proposals(appends):
-                    append = self._build_append(appends)
-                    stack.callback(cancel_task, task := asyncio.ensure_future(append.result))
-                    appends.append(append._replace(result=task))
+                if not self._replica.has_unconfirmed_round:
+                    interval_s = max(MIN_BATCH_INTERVAL_S, self._get_batch_interval_s())
+                    await asyncio.sleep(self._append_time + interval_s - time.monotonic())
+                self._may_have_batch.clear()
+                if self._may_pipeline(appends):
+                    self._run_scheduler()
+                    if self._replica.has_unconfirmed_round or self._select_proposals(appends):
+                        append = self._build_append(appends)
+                        stack.callback(cancel_task, task := asyncio.ensure_future(append.result))
+                        appends.append(append._replace(result=task))
+                        continue
+                await self._may_have_batch.wait()
 
     def _may_pipeline(self, appends: Sequence[_Append]) -> bool:
-        """Return whether a batch may follow the uncommitted `appends`.
+        """Return whether a batch of the open round, or its confirmation, may follow `appends`.
 
-        Before the seal, more batches would mean more feed responses. A writer other than the
-        log's leader must leave gaps, in which that one takes over.
+        A writer other than the log's leader must leave gaps, in which that one takes over.
         """
+        replica = self._replica
         return (
             0 < len(appends) < MAX_APPENDS_IN_FLIGHT
-            and self._replica.machine.is_finalizing
-            and self._replica.get_status().phase is not Phase.REVEAL
+            and not appends[-1].is_confirmation
+            and (replica.has_unconfirmed_round or replica.machine.get_opening() is not None)
             and self._log.get_leader_name() == self._name
             and self._reader.failure is None
         )
@@ -288,8 +327,13 @@ class Writer:
         )
         data, self._append_time = msgspec.json.encode(batch), time.monotonic()
         position = chain_record(previous, data).position
+        self._was_batch_full = len(data) >= MAX_BATCH_SIZE
         return _Append(
-            position, [*proposals], self._append_time, self._log.append_record(previous, data)
+            position,
+            [*proposals],
+            self._append_time,
+            batch.is_confirmation,
+            self._log.append_record(previous, data),
         )
 
     async def _forward_proposals(self, target: str, proposals: dict[str, Raw]) -> None:
@@ -323,14 +367,17 @@ class Writer:
                 future.set_exception(RefusedError(ErrorCode.UNAVAILABLE, reason))
 
 
-def get_batch_interval_s(replica: Replica) -> float:
-    """Return the least time between two appends in the state of `replica`."""
-    if replica.machine.is_finalizing:
-        return FINALIZING_BATCH_INTERVAL_S
-    status = replica.get_status()
-    deadline_ms = min((item for item in list_deadlines(status) if item >= status.now_ms), default=0)
-    interval_s = (deadline_ms - status.now_ms) / 1000 / BATCHES_UNTIL_DEADLINE
-    return min(max(interval_s, MIN_BATCH_INTERVAL_S), MAX_BATCH_INTERVAL_S)
+def compute_closing_delay_s(status: Status, heartbeat: HeartbeatEntry) -> float:
+    """Return how long `heartbeat` must wait for the deadline that it closes, or 0.
+
+    A storage node's clock errs late. Logged before the deadline, its heartbeat would close nothing,
+    and the round would wait for the next periodic one.
+    """
+    for deadline_ms in (status.commit_deadline_ms, status.reveal_deadline_ms):
+        delay_s = (deadline_ms + 1 - status.now_ms) / 1000
+        if heartbeat.drained_ms > deadline_ms and 0 < delay_s <= LOG_CYCLE_S:
+            return delay_s + TIMER_MARGIN_S
+    return 0.0
 
 
 def _select_batch(proposals: Iterable[tuple[str, Raw]]) -> dict[str, Raw]:

@@ -12,6 +12,7 @@ from contextlib import suppress
 
 import aiohttp
 import msgspec
+import zstandard
 
 from hearthline.coordinator.replication.etcd_client import (
     EtcdClient,
@@ -36,9 +37,9 @@ _HEAD_KEY = b"hearthline/1/head"
 _RECORD_PREFIX = b"hearthline/1/records/"
 _DIGEST_SIZE = 32
 _PAGE_RECORD_COUNT = 64
-_MIN_THREAD_SIZE = 32 * 2**10  # smaller records are compressed on the event loop
-_WATCHED_RECORD_COUNT = 16
+_WATCHED_RECORD_COUNT = 64
 _MAX_ATTEMPT_COUNT = 3
+_COMPRESSOR, _DECOMPRESSOR = zstandard.ZstdCompressor(level=1), zstandard.ZstdDecompressor()
 _READ_HEAD: Request = {"request_range": {"key": _HEAD_KEY, "serializable": True}}
 # etcd before 3.4.42, 3.5.28 and 3.6.9 can answer a linearizable range with stale data after a
 # process pause. A transaction that contains a delete is ordered by the Raft log instead. Deleting
@@ -94,11 +95,7 @@ class EtcdLog:
 
     async def append_record(self, previous: LogPosition, data: bytes) -> LogRecord | None:
         record = chain_record(previous, data)
-        if len(data) < _MIN_THREAD_SIZE:
-            value = _encode_record(record)
-        else:
-            value = await asyncio.to_thread(_encode_record, record)
-        key = _encode_key(record.position.index)
+        key, value = _encode_key(record.position.index), _encode_record(record)
         head_value = msgspec.json.encode(record.position)
         response = await self._run_transaction(
             compare=[_compare_head(previous)],
@@ -259,10 +256,12 @@ def _encode_key(index: int) -> bytes:
 
 
 def _encode_record(record: LogRecord) -> bytes:
-    return bytes.fromhex(record.position.digest) + zlib.compress(record.data, level=1)
+    return bytes.fromhex(record.position.digest) + _COMPRESSOR.compress(record.data)
 
 
 def _decode_record(item: KeyValue) -> LogRecord:
     index = int(item.key.removeprefix(_RECORD_PREFIX))
     position = LogPosition(index, item.value[:_DIGEST_SIZE].hex())
-    return LogRecord(position, zlib.decompress(item.value[_DIGEST_SIZE:]))
+    compressed = item.value[_DIGEST_SIZE:]
+    is_zlib = not compressed.startswith(zstandard.FRAME_HEADER)  # from a release before 0.5.0
+    return LogRecord(position, (zlib if is_zlib else _DECOMPRESSOR).decompress(compressed))
