@@ -7,6 +7,7 @@ import re
 import aiohttp
 import msgspec
 import pytest
+from msgspec.structs import replace
 from yarl import URL
 
 from hearthline.client.coordinator import CoordinatorClient
@@ -266,6 +267,21 @@ async def test_reveal_that_a_failover_repeats_is_logged_once(cluster):
         )
     assert len({outcome.receipt.signature for (outcome,) in results}) == 1
     assert await cluster.read_metric("hearthline_log_entries_total") == entry_count + 1
+
+
+async def test_overlapping_batches_of_reveals_are_answered_in_order_and_logged_once(cluster):
+    submissions, _ = await cluster.commit_round(4)
+    entries = [item.build_entry() for item in submissions]
+    message = replace(entries[3].message, body=replace(entries[3].message.body, salt="1" * 64))
+    entries[3] = replace(entries[3], message=message)
+    entry_count = await cluster.read_metric("hearthline_log_entries_total")
+    index_lists = ([0, 1, 0], [3, 2, 1], [2, 0])
+    async with connect_storage_node(cluster) as client:
+        calls = [client.append_entries([entries[i] for i in indexes]) for indexes in index_lists]
+        for indexes, outcomes in zip(index_lists, await asyncio.gather(*calls), strict=True):
+            expected = [None if index == 3 else submissions[index].key for index in indexes]
+            assert [item.receipt and item.receipt.body.worker for item in outcomes] == expected
+    assert await cluster.read_metric("hearthline_log_entries_total") == entry_count + 3
 
 
 async def test_calls_wait_for_a_coordinator_that_stops_and_restarts(cluster):

@@ -3,15 +3,17 @@
 import asyncio
 import secrets
 from collections.abc import Sequence
-from functools import lru_cache
+from functools import cached_property, lru_cache
 from pathlib import Path
 
 import msgspec
 from nacl.signing import SigningKey
 
+from hearthline.client.batching import RequestBatcher
 from hearthline.client.coordinator_transport import Request
 from hearthline.client.pool_time import get_monotonic_ms
 from hearthline.client.status_client import StatusClient
+from hearthline.client.timing import REVEAL_BATCH_INTERVAL_S
 from hearthline.client.wire import (
     CREDENTIAL_HEADER,
     MAX_ENTRIES_PER_REQUEST,
@@ -28,7 +30,13 @@ from hearthline.protocol.committees.messages import FeedRequest, Report, SumClai
 from hearthline.protocol.committees.records import TreeView, ValidatorResult
 from hearthline.protocol.committees.tasks import Feed, MeanInputs
 from hearthline.protocol.crypto import Digest, PublicKey, Signed, sign_message
-from hearthline.protocol.entries import CommitEntry, HeartbeatEntry, OperatorEntry, StorageEntry
+from hearthline.protocol.entries import (
+    CommitEntry,
+    HeartbeatEntry,
+    OperatorEntry,
+    RevealEntry,
+    StorageEntry,
+)
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.genesis import DataSegment, Job
 from hearthline.protocol.ledger.accounts import Account, Balance, LedgerEntry
@@ -57,13 +65,15 @@ from hearthline.protocol.records import (
 )
 from hearthline.protocol.scoring.absences import Absence
 
+MAX_REVEALS_PER_REQUEST = 128
+
 
 class Outcome(msgspec.Struct, frozen=True):
     """The result of an entry or a precheck. Without a refusal, it is (or would be) accepted."""
 
     receipt: Signed[Receipt] | None = None
     refusal: Refusal | None = None
-    time_ms: int | None = None  # the log's timestamp of an entry, other than a single upload
+    time_ms: int | None = None  # the log's timestamp of an entry, other than an upload
     log_time_ms: tuple[int, int] | None = None  # at the answer: the pool time, and the log's uptime
 
     def raise_refusal(self) -> None:
@@ -330,6 +340,17 @@ class CoordinatorClient(StatusClient):
             if (time_ms := outcomes[-1].time_ms) is not None:
                 self._clock.observe_timestamp(time_ms, send_ms)
         return outcomes
+
+    async def append_reveal(self, entry: RevealEntry) -> Outcome:
+        """Log `entry` together with other reveals, if the deadline leaves time. Needs a token."""
+        deadline_ms = self.latest_status.reveal_deadline_ms if self.latest_status else 0
+        remaining_s = (deadline_ms - self.get_pool_time_ms()) / 1000
+        interval_s = min(REVEAL_BATCH_INTERVAL_S, remaining_s / 4)
+        return await self._reveal_batcher.send_item(entry, interval_s)
+
+    @cached_property
+    def _reveal_batcher(self) -> RequestBatcher[RevealEntry, Outcome]:
+        return RequestBatcher(self.append_entries, MAX_REVEALS_PER_REQUEST)
 
     async def get_storage_keys(self) -> StorageKeys:
         """Return the secrets that storage nodes need in the latest round. Needs a token."""

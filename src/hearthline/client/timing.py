@@ -18,6 +18,7 @@ CALL_REPEAT_TIMEOUT_S = 5.0  # of a call that stays unanswered although keepaliv
 # A heartbeat's interval, this and a log cycle fit into the 1.5 s of silence that move a deadline.
 URGENT_CALL_TIMEOUT_S = 0.4
 STREAM_TIMEOUT_S = 30.0  # of silence, after which either side closes a stream
+REVEAL_BATCH_INTERVAL_S = 0.15  # between the calls in which a storage node logs its reveals
 
 # Uploads
 MIN_PROBE_INTERVAL_S = 1.0  # of a reveal; two silent nodes in a row fit into `failover_ms`

@@ -3,6 +3,7 @@
 import asyncio
 from collections import Counter, defaultdict
 from collections.abc import Hashable, Sequence
+from itertools import starmap
 from typing import Any
 
 from msgspec import UNSET, UnsetType
@@ -104,12 +105,11 @@ class SubmissionHandler:
 
     async def submit_reports(self, messages: Sequence[Signed[Report]]) -> list[Refusal]:
         """Log the valid reports among `messages`, and return the refusals of the others."""
-
-        async def submit_report(message: Signed[Report]) -> Outcome:
-            return self._check_signature(message) or await self._submit_entry(ReportEntry(message))
-
-        calls = list(map(submit_report, messages))
-        outcomes = await asyncio.gather(*calls) if len(calls) > 1 else [await calls[0]]
+        checks = list(map(self._check_signature, messages))
+        entries = [
+            ReportEntry(item) for item, check in zip(messages, checks, strict=True) if check is None
+        ]
+        outcomes = [*checks, *await self._submit_entries(entries)]
         return [outcome for outcome in outcomes if isinstance(outcome, Refusal)]
 
     async def submit_leave(self, message: Signed[LeaveRequest]) -> None:
@@ -189,7 +189,8 @@ class SubmissionHandler:
     ) -> SignedOutcome:
         """Tell a storage node whether to read the body that accompanies `message`."""
         self._reader.require_available()
-        if isinstance(outcome := await self._precheck_message(message, arrival_ms), Refusal):
+        (outcome,) = await self._precheck_messages([(message, arrival_ms)])
+        if isinstance(outcome, Refusal):
             outcome = await self._find_archived_receipt(message, outcome)
         return self._sign_outcome(outcome)
 
@@ -197,18 +198,17 @@ class SubmissionHandler:
         self, entries: Sequence[StorageEntry | OperatorEntry], idempotency_key: str | None
     ) -> list[SignedOutcome]:
         """Log the entries of the operator or of a storage node."""
-        match entries:
-            case [RevealEntry() | SumEntry() as upload] if idempotency_key is None:
-                outcomes, time_ms = [await self._submit_entry(upload)], None
-            case _:
-                entries = [
-                    await self._add_refused_addresses(entry)
-                    if isinstance(entry, RecordSettlement) and not entry.is_paid
-                    else entry
-                    for entry in entries
-                ]
-                applied = self._writer.propose_entries(list(entries), idempotency_key)
-                outcomes, time_ms = await applied
+        uploads = [entry for entry in entries if isinstance(entry, RevealEntry | SumEntry)]
+        if uploads and len(uploads) == len(entries) and idempotency_key is None:
+            outcomes, time_ms = await self._submit_entries(uploads), None
+        else:
+            entries = [
+                await self._add_refused_addresses(entry)
+                if isinstance(entry, RecordSettlement) and not entry.is_paid
+                else entry
+                for entry in entries
+            ]
+            outcomes, time_ms = await self._writer.propose_entries(list(entries), idempotency_key)
         if len(outcomes) != len(entries):
             raise RefusedError(ErrorCode.MALFORMED, "idempotency_key was used for other entries")
         for index, (entry, outcome) in enumerate(zip(entries, outcomes, strict=True)):
@@ -217,35 +217,61 @@ class SubmissionHandler:
         return [self._sign_outcome(outcome, time_ms) for outcome in outcomes]
 
     async def _submit_entry(self, entry: _SubmittedEntry) -> Outcome:
-        """Log `entry` if it would change the state.
+        return (await self._submit_entries([entry]))[0]
+
+    async def _submit_entries(self, entries: Sequence[_SubmittedEntry]) -> list[Outcome]:
+        """Log those of `entries` that would change the state, if possible in one proposal.
 
         Entries with an equal conflict key are serialized, so only one of them is logged.
         """
-        conflict_key, arrival_ms = _get_conflict_key(entry.message), get_commit_stamp(entry)
-        while (outcome := await self._precheck_message(entry.message, arrival_ms)) is None:
-            may_be_obsolete = self._proposal_slots.locked()
-            async with self._proposal_slots:
-                if may_be_obsolete and self._replica.machine.check_message(
-                    entry.message, arrival_ms
-                ):
-                    continue
-                if conflict_key not in self._in_flight:
-                    self._in_flight[conflict_key] = self._writer.propose_entries([entry])
-                    try:
-                        return (await self._in_flight[conflict_key]).outcomes[0]
-                    finally:
-                        del self._in_flight[conflict_key]
-            await asyncio.wait([self._in_flight[conflict_key]])
-        return outcome
+        outcomes: dict[int, Outcome] = {}
+        while indexes := [index for index in range(len(entries)) if index not in outcomes]:
+            checks = await self._precheck_messages([_get_stamped(entries[i]) for i in indexes])
+            outcomes |= {
+                i: item for i, item in zip(indexes, checks, strict=True) if item is not None
+            }
+            if pending := {index: entries[index] for index in indexes if index not in outcomes}:
+                outcomes |= await self._propose_entries(pending)
+        return [outcomes[index] for index in range(len(entries))]
 
-    async def _precheck_message(self, message: Signed[Any], arrival_ms: int | UnsetType) -> Outcome:
-        """Check `message`. An outcome that a later record can change needs a barrier."""
-        outcome = self._replica.machine.check_message(message, arrival_ms)
-        is_refused = isinstance(outcome, Refusal) and outcome.code not in OBSOLETE_ANSWER_CODES
-        if not (is_refused or (isinstance(outcome, Slot) and outcome.shard_seed is None)):
-            return outcome
+    async def _propose_entries(self, entries: dict[int, _SubmittedEntry]) -> dict[int, Outcome]:
+        """Log some of the checked `entries` and return their outcomes, or wait for a conflict."""
+        slots, in_flight = self._proposal_slots, self._in_flight
+        indexes: dict[Hashable, int] = {}  # of the entries to propose, by conflict key
+        may_be_obsolete, conflicts = slots.locked(), set()
+        await slots.acquire()
+        for index, entry in entries.items():
+            if may_be_obsolete and self._replica.machine.check_message(*_get_stamped(entry)):
+                continue
+            if (key := _get_conflict_key(entry.message)) in in_flight:
+                conflicts.add(in_flight[key])
+            elif key not in indexes and not (indexes and slots.locked()):
+                if indexes:
+                    await slots.acquire()  # it does not suspend
+                indexes[key] = index
+        if not indexes:
+            slots.release()
+            if conflicts:
+                await asyncio.wait(conflicts)
+            return {}
+        try:
+            proposal = self._writer.propose_entries([entries[index] for index in indexes.values()])
+            in_flight |= dict.fromkeys(indexes, proposal)
+            return dict(zip(indexes.values(), (await proposal).outcomes, strict=True))
+        finally:
+            for key in indexes:
+                in_flight.pop(key, None)
+                slots.release()
+
+    async def _precheck_messages(
+        self, items: Sequence[tuple[Signed[Any], int | UnsetType]]
+    ) -> list[Outcome]:
+        """Check messages with their stamps. What a later record can change needs a barrier."""
+        outcomes = list(starmap(self._replica.machine.check_message, items))
+        if not any(map(_may_outcome_change, outcomes)):
+            return outcomes
         await self._reader.wait_for_barrier()
-        return self._replica.machine.check_message(message, arrival_ms)
+        return list(starmap(self._replica.machine.check_message, items))
 
     async def _find_archived_receipt(
         self, message: Signed[Any], refusal: Refusal
@@ -294,6 +320,16 @@ class SubmissionHandler:
         pool = self._replica.machine.pool
         log_time_ms = None if time_ms is None else (pool.time_ms, pool.storage_health.uptime_ms)
         return SignedOutcome(answer, None, time_ms, log_time_ms)
+
+
+def _get_stamped(entry: _SubmittedEntry) -> tuple[Signed[Any], int | UnsetType]:
+    return entry.message, get_commit_stamp(entry)
+
+
+def _may_outcome_change(outcome: Outcome) -> bool:
+    if isinstance(outcome, Refusal):
+        return outcome.code not in OBSOLETE_ANSWER_CODES
+    return isinstance(outcome, Slot) and outcome.shard_seed is None
 
 
 def _raise_refusal(outcome: Outcome) -> None:

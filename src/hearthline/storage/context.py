@@ -12,7 +12,7 @@ from hearthline.client.storage import StorageClient
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.crypto import PublicKey, Seed, Signed, is_signature_valid
-from hearthline.protocol.entries import StorageEntry
+from hearthline.protocol.entries import RevealEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.messages import Commit, Reveal
@@ -152,6 +152,8 @@ class NodeContext:
 
     async def append_entry(self, entry: StorageEntry) -> Outcome:
         """Return the outcome of `entry`, however long the coordinators are unavailable."""
+        if isinstance(entry, RevealEntry):
+            return await self.coordinator.append_reveal(entry)
         return (await self.coordinator.append_entries([entry]))[0]
 
     async def wait_for_seeds(self, round_number: int) -> RoundSeeds:
