@@ -6,3 +6,7 @@ Machines have four cores and 16 GB, in three sites 80 ms apart. Links are tunnel
 
 **Question.** No machine has yet held a validator, a storage node and 40 workers with 40 MB updates. Does that fit its memory, and is its link, its disk or
 its processor the limit? One large machine shares all three between the nodes, so it cannot tell. Twelve shared machines have the load per machine of `real-size.toml`.
+
+**Answer: memory, before any reveal.** The kernel killed a validator three minutes into the commit phase. Three load generators held 2.4-2.8 GB each, of which 0.5 GB were updates.
+The idle validator held 3.3 GB of buffers that its self-test had freed, and its replay process 2.0 GB. I had expected the row gradients to be the limit.
+The scenario now has two load generators per machine, and processes return freed memory between phases.

@@ -34,7 +34,7 @@ from hearthline.client.assets import AssetCache
 from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.model.kernels import set_thread_count
-from hearthline.model.memory import keep_freed_memory
+from hearthline.model.memory import keep_freed_memory, release_freed_memory
 from hearthline.model.network import Network
 from hearthline.model.training import ProcedureTrainer, count_public_sequences
 from hearthline.model.updates import build_update_file
@@ -179,6 +179,8 @@ class LoadGenerator:
                 if worker.key in shard_seeds:
                     worker.record_missing_commit(round_number, NOT_TRAINED)
                 tasks.create_task(finish_round(worker, None))
+            del context, submissions
+            await asyncio.to_thread(release_freed_memory)
         for header_read in header_reads:
             self._recorder.record_event(header_read)
 

@@ -17,3 +17,9 @@ def keep_freed_memory() -> None:
         options = {_M_ARENA_MAX: 1, _M_MMAP_MAX: 0, _M_TRIM_THRESHOLD: _MAX_UNUSED_SIZE}
         for option, value in options.items():
             ctypes.CDLL(None).mallopt(option, value)
+
+
+def release_freed_memory() -> None:
+    """Return the buffers that `keep_freed_memory` has kept, once a phase no longer needs them."""
+    if platform.libc_ver()[0] == "glibc":
+        ctypes.CDLL(None).malloc_trim(0)
