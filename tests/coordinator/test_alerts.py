@@ -37,7 +37,17 @@ def test_delayed_round_names_no_backup_that_has_just_been_drawn():
     pool.is_entry_lost = lambda entry: isinstance(entry, AddAssignees)
     run_until(pool, lambda: list(list_errors(machine, machine.get_status())))
     (leaf,) = machine.committees.attempt.waves.leaves
-    expected = list(list_errors(machine, machine.get_status()))[1]
+    (expected,) = list_errors(machine, machine.get_status())
     apply_entry(machine, AddAssignees(1, leaf.task_id, 20))
     assert len(leaf.awaited) == 20 and "validators have not answered" in expected
-    assert list(list_errors(machine, machine.get_status()))[1] == expected
+    assert list(list_errors(machine, machine.get_status())) == [expected]
+
+
+def test_absent_validator_that_blocks_a_round_raises_one_error():
+    pool = create_pool(3, quorum_size=3)
+    pool.offline = {key := pool.validator_keys[0]}
+    pool.start_round(world.build_keys("worker", 2))
+    run_until(pool, lambda: pool.machine.get_status().is_overdue)
+    (error,) = list_errors(pool.machine, pool.machine.get_status(), disconnected_keys=[key])
+    for text in ("is overdue", f"are not connected, including {key[:8]}.", "abandon-round"):
+        assert text in error

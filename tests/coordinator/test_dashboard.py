@@ -33,15 +33,15 @@ expect.set_options(timeout=120_000)
 
 
 @contextlib.asynccontextmanager
-async def open_page(cluster):
-    url, requested_urls, errors = cluster.urls["coordinator-0"], [], []
+async def open_page(cluster, url=None):
+    url, requested_urls, errors = url or cluster.urls["coordinator-0"], [], []
     async with async_playwright() as playwright:
         browser = await playwright.chromium.launch(executable_path=CHROMIUM)
-        opened = await browser.new_page()
+        opened = await browser.new_page(ignore_https_errors=True)
         opened.set_default_timeout(120_000)
         opened.on("request", lambda request: requested_urls.append(request.url))
         opened.on("pageerror", lambda error: errors.append(error))
-        await opened.goto(url)
+        await opened.goto(f"{url}/")
         yield opened
         await browser.close()
     assert errors == []
@@ -338,7 +338,7 @@ async def test_open_pages_follow_a_budget_a_settlement_and_a_retirement(cluster,
     await expect(find_value(amounts, "Owed")).to_have_text(f"{vested_total - settled_total:,}")
 
     await open_fragment(page, "validators")
-    await expect(find_cells(detail, "Status")).to_have_text(["staked"] * 4)
+    await expect(find_cells(detail, "Status")).to_contain_text(["staked"] * 4)
     await cluster.client.append_entries([entries.RetireValidator(key)])
     await expect(detail.locator("tr", has_text=key)).to_contain_text("retired; free from round")
     await expect(find_value(page.locator("#counters"), "Validators")).to_have_text("3")

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import time
+from datetime import UTC, datetime
 
 from msgspec.structs import replace
 from playwright.async_api import expect
@@ -19,6 +21,7 @@ from tests.coordinator.test_dashboard import (
     open_fragment,
     open_page,
 )
+from tests.coordinator.test_settlements import set_addresses, settle_rewards
 from tests.coordinator.test_streams import open_socket
 from tests.support.operations import invoke_command, invoke_json
 from tests.support.synthetic_pool import derive_key, run_scripted_validator, send_answer
@@ -204,3 +207,68 @@ async def test_headings_name_what_their_amounts_include(cluster):
         await expect(vested).to_have_text(f"{header.vested_amount:,}")
         await look_up_key(page, key)
         await expect(find_value(detail, "Balance after round")).to_have_text(f"{balance:,}")
+
+
+async def test_round_has_its_date_and_the_keys_of_its_passed_audits(cluster):
+    start_s = int(time.time())
+    header = await cluster.run_round(3)
+    assert start_s <= header.unix_time_s <= time.time()
+    transfers = (await cluster.client.get_record(header.round_number)).body.transfers
+    keys = sorted(item.key for item in transfers if item.reason == "audit_passed")
+    date = datetime.fromtimestamp(header.unix_time_s, UTC).strftime("%Y-%m-%dT%H:%M:%S.000Z")
+    async with open_page(cluster) as page:
+        await expect(page.locator("#rounds time").first).to_have_attribute("datetime", date)
+        await open_fragment(page, f"round/{header.round_number}")
+        await expect(find_cells(find_section(page, "Passed audits"), "Key")).to_have_text(keys)
+    assert keys
+
+
+async def test_alert_lasts_from_a_round_without_workers_until_one_reveals(cluster):
+    number = (await cluster.run_round(0)).round_number
+    async with open_page(cluster) as page:
+        expected = f"No worker revealed an update in round {number}"
+        await expect(page.locator("#alerts")).to_contain_text(expected)
+        await cluster.run_round(1)
+        await expect(page.locator("#alerts")).not_to_contain_text("No worker revealed")
+
+
+async def test_validator_page_says_that_it_is_not_connected_and_why_it_was_unpaid(cluster):
+    await cluster.run_round(2)
+    absent_key = get_public_key(cluster.validator_keys.pop())
+    await cluster.change_parameters(quorum_size=3, task_timeout_ms=1000)
+    await cluster.run_round(2)
+    cluster.processes.restart_node("coordinator-0")  # so that no validator has polled recently
+    await cluster.open_round()
+    async with (
+        open_page(cluster) as page,
+        open_socket(cluster, cluster.validator_keys[0]) as socket,
+    ):
+        receiver = asyncio.create_task(socket.receive())  # answers pings
+        await open_fragment(page, "validators")
+        for key, expected in (
+            (get_public_key(cluster.validator_keys[0]), "staked"),
+            (absent_key, "staked, but not connected"),
+        ):
+            row = page.locator("#detail tr", has_text=key)
+            await expect(find_cells(row, "Status")).to_have_text(expected)
+        await open_fragment(page, absent_key)
+        for text in ("staked, but not connected", "unpaid, because none of its answers arrived"):
+            await expect(page.locator("#detail")).to_contain_text(text)
+        receiver.cancel()
+
+
+async def test_settlement_opens_as_a_page_with_its_payments(cluster):
+    await cluster.run_round(2)
+    await set_addresses(cluster, cluster.validator_keys)
+    payments = (await settle_rewards(cluster, paid_through_round=0)).settlement.payments
+    async with open_page(cluster) as page:
+        await open_fragment(page, "settlements")
+        await find_cells(page, "Settlement").get_by_role("link").click()
+        section = find_section(page, "Settlement 1")
+        await expect(section.locator("td")).to_have_text(
+            [text for item in payments for text in (item.key, f"{item.amount:,}", item.address)]
+        )
+        await expect(section).to_contain_text("the operator transfers them")
+        await open_fragment(page, "settlement/2")
+        await expect(page.locator("#detail")).to_contain_text("Settlement 2 is not recorded")
+    assert payments

@@ -3,33 +3,17 @@
 import asyncio
 import contextlib
 import io
-import os
-import shutil
-import subprocess
-from pathlib import Path
 
 import pytest
 from msgspec.structs import replace
 
 from hearthline.client.authentication import fetch_authentic_pool
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.pool.config import build_local_config
+from tests.support.nginx import NGINX, run_nginx
 from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
 
 BODY_LIMIT_LINE = "client_max_body_size 0;"
-EXAMPLE_PATH = Path(__file__).parents[2] / "examples" / "nginx" / "hearthline.conf"
-NGINX = shutil.which("nginx", path=f"{os.environ['PATH']}:/usr/sbin")
-MAIN_CONFIG = """
-daemon off; master_process off; pid nginx.pid; events {}
-http {
-    access_log off;
-    gzip on; gzip_types *;
-    client_body_temp_path body; proxy_temp_path proxy;
-    fastcgi_temp_path fastcgi; uwsgi_temp_path uwsgi; scgi_temp_path scgi;
-    include hearthline.conf;
-}
-"""
 
 pytestmark = pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
 
@@ -38,21 +22,6 @@ pytestmark = pytest.mark.skipif(NGINX is None, reason="nginx is not installed")
 async def run_behind_nginx(path, monkeypatch, omitted_line=None):
     config = build_local_config(1, 2, PARAMETERS)
     (coordinator,), (storage, proxy) = config.coordinators, config.storage
-    files = write_credentials(os.urandom(32), {"127.0.0.1"}, path / "tls")
-    monkeypatch.setenv("SSL_CERT_FILE", str(files.authority_file))
-    text = EXAMPLE_PATH.read_text()
-    for old, new in [
-        ("server 127.0.0.1:7400", f"server {coordinator.listen}"),
-        ("server 127.0.0.1:7500", f"server {storage.listen}"),
-        ("listen 443", f"listen {proxy.listen}"),
-        ("/etc/ssl/hearthline/certificate.pem", str(files.certificate_file)),
-        ("/etc/ssl/hearthline/key.pem", str(files.key_file)),
-        *([(omitted_line, "")] if omitted_line else []),
-    ]:
-        assert old in text
-        text = text.replace(old, new)
-    (path / "hearthline.conf").write_text(text)
-    (path / "nginx.conf").write_text(MAIN_CONFIG)
     url = f"https://{proxy.listen}"
     coordinator = replace(coordinator, url=f"{url}/pool", internal_url="", internal_listen="")
     config = replace(
@@ -60,14 +29,11 @@ async def run_behind_nginx(path, monkeypatch, omitted_line=None):
     )
     if omitted_line == BODY_LIMIT_LINE:  # the log archive would meet that limit before any reveal
         config = replace(config, disable_log_archive=True)
-    command = [NGINX, "-p", path, "-e", path / "error.log", "-c", path / "nginx.conf"]
-    with subprocess.Popen(command) as process:
-        try:
-            options = {"value_count": 1_100_000, "ca_file": files.authority_file}
-            async with run_cluster(path / "pool", config=config, **options) as cluster:
-                yield cluster
-        finally:
-            process.kill()
+    with run_nginx(path, proxy.listen, coordinator.listen, storage.listen, omitted_line) as ca_file:
+        monkeypatch.setenv("SSL_CERT_FILE", str(ca_file))
+        options = {"value_count": 1_100_000, "ca_file": ca_file}
+        async with run_cluster(path / "pool", config=config, **options) as cluster:
+            yield cluster
 
 
 async def test_round_with_a_resumed_upload_passes_the_proxy(tmp_path, monkeypatch):

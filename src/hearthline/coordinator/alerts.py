@@ -2,7 +2,7 @@
 
 import asyncio
 import time
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Sequence
 from contextlib import suppress
 from typing import Literal
 from urllib.parse import urlsplit
@@ -25,7 +25,7 @@ from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.machine import StateMachine
-from hearthline.protocol.records import Phase, Status
+from hearthline.protocol.records import Phase, RoundHeader, Status
 from hearthline.protocol.scoring.explanations import describe_fallback
 from hearthline.protocol.scoring.rules import list_scoring_warnings
 from hearthline.protocol.site_risks import list_site_warnings
@@ -36,7 +36,6 @@ ENDPOINTS = EndpointTable()
 _DELAY_TIMEOUT_COUNT = 5  # a round is delayed this many task timeouts before it is overdue
 _MIN_REMAINING_ROUND_COUNT = 10
 _MAX_NAMED_KEY_COUNT = 10
-_RESTART_ADVICE = "Have them restarted."
 
 
 class Alert(msgspec.Struct, frozen=True):
@@ -67,13 +66,16 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
                 "Restart the others, or run `hearthline pool rebuild`."
             )
         status = machine.get_status()
-        errors += _describe_disconnected_validators(machine, status, states)
-        errors += list_errors(machine, status, states.starting)
+        disconnected_keys = _list_disconnected_validators(machine, states)
+        errors += list_errors(machine, status, states.starting, disconnected_keys)
         alerts = [Alert("error", text) for text in errors]
         alerts += [Alert("warning", text) for text in _list_warnings(machine, status)]
+        if status.audit_warning and not disconnected_keys:
+            alerts.append(Alert("warning", f"Pay is waiting: {status.audit_warning}."))
         alerts += [Alert("warning", text) for text in _list_site_warnings(coordinator, states)]
-        if text := await _describe_last_fallback(coordinator):
-            alerts.append(Alert("warning", text))
+        if header := await _read_last_header(coordinator):
+            texts = (describe_fallback(header), _describe_absent_workers(header, status))
+            alerts += [Alert("warning", text) for text in texts if text]
         if keys := sorted(states.starting):
             text = _describe_validators(keys, len(machine.pool.stakes), "are starting")
             alerts.append(Alert("info", f"{text} They serve once their self-test has passed."))
@@ -100,44 +102,50 @@ def _list_site_warnings(coordinator: Coordinator, states: ValidatorStates) -> It
     )
 
 
-async def _describe_last_fallback(coordinator: Coordinator) -> str | None:
+async def _read_last_header(coordinator: Coordinator) -> RoundHeader | None:
     if not coordinator.replica.has_unconfirmed_round:
         with suppress(RefusedError, TimeoutError):  # other alerts report a failed database
             async with asyncio.timeout(LOG_TIMEOUT_S):
                 number = coordinator.replica.machine.pool.final_round_number
-                header, _ = await read_signed_header(coordinator, number)
-                return describe_fallback(header) if header else None
+                return (await read_signed_header(coordinator, number))[0]
     return None
 
 
-def _describe_disconnected_validators(
-    machine: StateMachine, status: Status, states: ValidatorStates
-) -> Iterator[str]:
+def _describe_absent_workers(header: RoundHeader, status: Status) -> str | None:
+    has_reveals = header.reveal_count or (status.phase is not Phase.FINAL and status.reveal_count)
+    if has_reveals or status.stop_reason:
+        return None
+    return (
+        f"No worker revealed an update in round {header.round_number}, so the model does not "
+        "learn. Start one with `hearthline worker`."
+    )
+
+
+def _list_disconnected_validators(
+    machine: StateMachine, states: ValidatorStates
+) -> list[PublicKey]:
     """A ready validator opens its streams with its first round, and sends heartbeats until then."""
     if machine.pool.awaits_validators and machine.time_ms < 1000 * VALIDATOR_LAUNCH_TIMEOUT_S:
-        return
+        return []
+    running_keys = states.running
+    return [key for key in _list_validators(machine) if key not in running_keys]
+
+
+def _list_validators(machine: StateMachine) -> Sequence[PublicKey]:
     opening = machine.get_opening()
-    validators = opening.validators if opening else machine.pool.get_active_validators()
-    running_keys = states.connected | states.starting | states.ready
-    if keys := [key for key in validators if key not in running_keys]:
-        text = _describe_validators(keys, len(validators), "are not connected")
-        yield f"{text} {_RESTART_ADVICE}"
-    if keys and 2 * len(keys) >= len(validators):
-        for name, amount in (
-            ("pending", status.pending_amount),
-            ("deferred", status.deferred_amount),
-        ):
-            if amount:
-                yield f"The audits of {amount:,} in {name} pay are waiting for validators."
+    return opening.validators if opening else machine.pool.get_active_validators()
 
 
-def _describe_validators(keys: list[PublicKey], total_count: int, predicate: str) -> str:
+def _describe_validators(keys: Sequence[PublicKey], total_count: int, predicate: str) -> str:
     prefixes = ", ".join(key[:8] for key in keys[:_MAX_NAMED_KEY_COUNT])
     return f"{len(keys)} of {total_count} validators {predicate}, including {prefixes}."
 
 
 def list_errors(
-    machine: StateMachine, status: Status, starting_keys: Container[PublicKey] = ()
+    machine: StateMachine,
+    status: Status,
+    starting_keys: Container[PublicKey] = (),
+    disconnected_keys: Sequence[PublicKey] = (),
 ) -> Iterator[str]:
     """Yield what stops rounds or removes redundancy, apart from unreachable coordinators."""
     if text := ", ".join(status.down_storage_nodes):
@@ -163,29 +171,47 @@ def list_errors(
             f"Storage cut: {first} and {second} reach each other only through the coordinators, "
             "which relay their reads. Repair the route."
         )
-    margin_ms = _DELAY_TIMEOUT_COUNT * machine.parameters.task_timeout_ms
-    if machine.committees and (machine.overdue_ms or 0) > -margin_ms:
-        yield f"Round {status.round_number} is delayed. It is waiting for {status.waiting_for}."
-        registry = machine.committees.registry
-        keys = [
-            key for key in _list_awaited_validators(registry, status) if key not in starting_keys
-        ]
-        # Validators may only be waiting for their inputs.
-        has_slow_inputs = status.slow_storage_nodes or status.congested_storage_nodes or cuts
-        if status.reveal_count and keys and not has_slow_inputs:
-            text = _describe_validators(keys, len(registry.keys), "have not answered")
-            yield f"{text} {_RESTART_ADVICE}"
-    if status.is_overdue:
-        yield (
-            f"Round {status.round_number} is overdue. Remove the cause, or end it unpaid with "
-            "`hearthline pool abandon-round`."
-        )
+    # Validators may only be waiting for their inputs.
+    has_slow_inputs = status.slow_storage_nodes or status.congested_storage_nodes or cuts
+    has_inputs = bool(status.reveal_count) and not has_slow_inputs
+    sentences = _describe_delay(machine, status, starting_keys, disconnected_keys, has_inputs)
+    if text := " ".join(sentences):
+        yield text
     if (
         status.phase is Phase.FINAL
         and status.waiting_for
         and not (status.is_paused or status.stop_reason or machine.pool.awaits_validators)
     ):
         yield f"No round can open. The pool is waiting for {status.waiting_for}."
+
+
+def _describe_delay(
+    machine: StateMachine,
+    status: Status,
+    starting_keys: Container[PublicKey],
+    disconnected_keys: Sequence[PublicKey],
+    has_inputs: bool,
+) -> Iterator[str]:
+    """Yield the sentences of one alert: the absent validators, and all that waits for them."""
+    count, silent_keys = len(_list_validators(machine)), []
+    margin_ms = _DELAY_TIMEOUT_COUNT * machine.parameters.task_timeout_ms
+    if machine.committees and (machine.overdue_ms or 0) > -margin_ms:
+        state = "overdue" if status.is_overdue else "delayed"
+        yield f"Round {status.round_number} is {state}. It is waiting for {status.waiting_for}."
+        awaited_keys = _list_awaited_validators(machine.committees.registry, status)
+        silent_keys = [key for key in awaited_keys if has_inputs and key not in starting_keys]
+    if disconnected_keys:
+        yield _describe_validators(disconnected_keys, count, "are not connected")
+    if silent_keys:
+        yield _describe_validators(silent_keys, count, "have not answered")
+    if disconnected_keys or silent_keys:
+        yield "Have them restarted."
+    if disconnected_keys and 2 * len(disconnected_keys) >= count:
+        amounts = {"pending": status.pending_amount, "deferred": status.deferred_amount}
+        for name in filter(amounts.get, amounts):
+            yield f"The audits of {amounts[name]:,} in {name} pay are waiting for validators."
+    if status.is_overdue:
+        yield "Remove the cause, or end the round unpaid with `hearthline pool abandon-round`."
 
 
 def _list_awaited_validators(registry: TaskRegistry, status: Status) -> list[PublicKey]:
@@ -221,7 +247,5 @@ def _list_warnings(machine: StateMachine, status: Status) -> Iterator[str]:
         yield f"Training has stopped: {status.stop_reason}."
     elif status.remaining_round_count < _MIN_REMAINING_ROUND_COUNT and not may_reuse:
         yield f"Data for {status.remaining_round_count} rounds is left: `hearthline pool add-data`."
-    if status.audit_warning:
-        yield f"Pay is waiting: {status.audit_warning}."
     if opening := machine.get_opening():
         yield from (f"Scoring: {text}." for text in list_scoring_warnings(machine.spec, opening))

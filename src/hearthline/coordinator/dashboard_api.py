@@ -14,6 +14,7 @@ from hearthline.client.wire import MAX_PAGE_SIZE
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.round_api import PageSize, RoundQuery, get_final_metadata
+from hearthline.coordinator.validator_api import fetch_validator_states
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 
@@ -85,6 +86,17 @@ async def get_totals(coordinator: Coordinator) -> Raw:
 
     cache_key = ("totals", int(time.monotonic()))
     return await coordinator.response_cache.get_value(cache_key, encode_totals)
+
+
+@ENDPOINTS.add_endpoint("GET", "/v1/running-validators", list[PublicKey])
+async def list_running_validators(coordinator: Coordinator) -> Raw:
+    """List the validators that are starting, or that any coordinator hears from."""
+
+    async def encode_keys() -> Raw:
+        return Raw(msgspec.json.encode(sorted((await fetch_validator_states(coordinator)).running)))
+
+    cache_key = ("running-validators", int(time.monotonic()))
+    return await coordinator.response_cache.get_value(cache_key, encode_keys)
 
 
 @ENDPOINTS.add_endpoint(

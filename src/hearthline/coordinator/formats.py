@@ -42,6 +42,7 @@ class LogBatch(msgspec.Struct, Generic[ProposalT], frozen=True, kw_only=True):
     # record is skipped if one after that index has made a round final.
     applied_index: int | msgspec.UnsetType = msgspec.UNSET
     max_round_number: int | None = None  # as in `Batch`
+    unix_time_s: int | None = None  # as in `Batch`
 
 
 class FrozenBatch(msgspec.Struct, frozen=True, kw_only=True):

@@ -19,6 +19,11 @@ class ValidatorStates(msgspec.Struct):
     losses: list[tuple[PublicKey, ModelLoss]] = []
     sites: dict[PublicKey, str] = {}  # of the keys that have declared one
 
+    @property
+    def running(self) -> set[PublicKey]:
+        """The keys that are connected, starting or ready."""
+        return self.connected | self.starting | self.ready
+
     def merge_states(self, other: "ValidatorStates") -> None:
         """Add what another coordinator knows."""
         self.connected |= other.connected

@@ -297,7 +297,9 @@ class Replica:
         pool = self.machine.pool
         after_round, settlement_count = pool.final_round_number, len(pool.settled_rounds)
         refunds = pool.vesting.refunds.restored_refunds  # a settlement replaces this list
-        result = self.machine.apply_batch(Batch(batch.time_ms, entries, batch.max_round_number))
+        result = self.machine.apply_batch(
+            Batch(batch.time_ms, entries, batch.max_round_number, batch.unix_time_s)
+        )
         for entry, outcome in zip(entries, result.outcomes, strict=True):
             if outcome is None and isinstance(entry, PayoutAddressEntry):
                 self._store_address(entry, after_round)

@@ -324,6 +324,7 @@ class Writer:
             is_confirmation=replica.has_unconfirmed_round,
             applied_index=replica.position.index if appends else msgspec.UNSET,
             max_round_number=self._get_max_round_number(),
+            unix_time_s=int(time.time()),
         )
         data, self._append_time = msgspec.json.encode(batch), time.monotonic()
         position = chain_record(previous, data).position

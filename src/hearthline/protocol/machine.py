@@ -134,7 +134,12 @@ class StateMachine:
             self._round.advance_phase()
             if self._round.final_model is not None:
                 record = finalize_round(
-                    self.pool_id, self._secret, pool, self._round, self._finality_cache
+                    self.pool_id,
+                    self._secret,
+                    pool,
+                    self._round,
+                    self._finality_cache,
+                    batch.unix_time_s,
                 )
                 self._final_tree_view = self._round.build_tree_view()
                 self._final_round, self._round = self._round, None

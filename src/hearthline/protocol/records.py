@@ -298,6 +298,7 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     refunded_amount: int = 0
     deferred_amount: int = 0  # of this round's updates
     released_amount: int = 0  # deferred in earlier rounds
+    unix_time_s: int | None = None  # of finality, by a coordinator's clock; None before version 5
 
 
 class RoundBody(msgspec.Struct, frozen=True, kw_only=True):

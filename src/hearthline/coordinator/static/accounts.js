@@ -35,6 +35,7 @@ export function createUnresolvedKeyView(keys) {
 
 export async function createAccountView(status, key, before) {
   const [account, parameters] = await Promise.all([`accounts/${key}`, "parameters"].map(fetchJson));
+  const runningKeys = account.stake && await fetchJson("running-validators");
   const entries = await fetchAttributedEntries(account, Number(before ?? Infinity), PAGE_SIZE + 1);
   const shownEntries = addMissedRounds(entries, Math.min(account.last_round + 1, before ?? Infinity));
   const rows = await Promise.all(shownEntries.map((entry) => fetchEntryRow(status, account, entry)));
@@ -48,7 +49,9 @@ export async function createAccountView(status, key, before) {
     Owed: Math.max(0, account.vested - account.paid),
     "Payout address": account.payout_address?.address,
     ...!account.stake && { Vetted: account.is_vetted ? "yes" : "not yet" },
-    ...account.stake && { [`Stake (${describeStake(account.stake, status, parameters)})`]: account.stake.amount },
+    ...account.stake && {
+      [`Stake (${describeStake(key, account.stake, status, parameters, runningKeys)})`]: account.stake.amount,
+    },
   }));
   const table = createTable(["Round", "Reward", "Refund", "Deferred", "Released", "Status", "Held-out gain", "Why"], rows);
   return [

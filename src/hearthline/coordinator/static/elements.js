@@ -49,7 +49,8 @@ export function createTable(columns, rows) {
   const createRow = (cells) => createElement("tr", {}, ...cells.map((cell, index) =>
     createElement("td", { "data-label": columns[index] }, formatValue(cell))));
   const head = createElement("thead", {}, createElement("tr", {}, ...headings));
-  return createElement("table", {}, head, createElement("tbody", {}, ...rows.map(createRow)));
+  const table = createElement("table", {}, head, createElement("tbody", {}, ...rows.map(createRow)));
+  return createElement("div", { class: "table" }, table);
 }
 
 export function createSection(title, ...children) {
@@ -65,6 +66,13 @@ export function createNote(...children) {
 // The style sheet shortens digests and keys, so copying or searching gets all of their digits.
 export function createDigest(digest) {
   return createElement("span", { class: "key short", title: digest }, digest);
+}
+
+export function createDate(unixTimeS) {
+  if (unixTimeS == null) return null;
+  const date = new Date(1000 * unixTimeS);
+  const text = date.toLocaleString(undefined, { dateStyle: "medium", timeStyle: "short" });
+  return createElement("time", { datetime: date.toISOString(), title: date.toString() }, text);
 }
 
 export function createKeyLink(key) {

@@ -2,7 +2,7 @@
 
 import { fetchJson } from "./api.js";
 import {
-  createDefinitions, createDigest, createElement, createKeyLink, createKeyLinks, createNote,
+  createDate, createDefinitions, createDigest, createElement, createKeyLink, createKeyLinks, createNote,
   createPageLinks, createPlaceholder, createRoundLink, createSection, createTable, formatValue,
 } from "./elements.js";
 import {
@@ -16,6 +16,7 @@ const REFUND_NOTE = "Forfeited rewards return to the keys whose rewards they had
 
 function listHeaderFields(header) {
   return {
+    Date: createDate(header.unix_time_s),
     "Loss at start": formatLoss(header.evaluation_loss),
     "To workers": header.worker_reward,
     "To validators": header.validator_reward,
@@ -79,17 +80,21 @@ async function fetchPage(number, path, table, after, getKey = (item) => item.key
   const items = await fetchJson(`rounds/${number}/${path}${query}`);
   const keys = [...new Set(items.map(getKey))];
   const links = createPageLinks({
-    [`First ${table}`]: after && `round/${number}`,
-    [`Next ${table}`]: keys.length > PAGE_SIZE && `round/${number}/${table}/${keys.at(-2)}`,
+    [`First ${table.replace("-", " ")}`]: after && `round/${number}`,
+    [`Next ${table.replace("-", " ")}`]: keys.length > PAGE_SIZE && `round/${number}/${table}/${keys.at(-2)}`,
   });
   return { items: items.filter((item) => getKey(item) !== keys[PAGE_SIZE]), links };
 }
 
-async function createAuditSection({ round_number: number, failed_audit_count: count }, after) {
-  if (!count) return "";
-  const { items, links } = await fetchPage(number, "transfers?reason=audit_failed&", "audits", after);
-  const rows = items.map((item) => [createKeyLink(item.key), createRoundLink(item.audited_round), item.forfeited]);
-  return createSection("Failed audits", createTable(["Key", "Audited round", "Forfeited"], rows), links);
+// `outcome` is "passed" or "failed".
+async function createAuditSection(header, outcome, after) {
+  if (!header[`${outcome}_audit_count`]) return "";
+  const path = `transfers?reason=audit_${outcome}&`;
+  const { items, links } = await fetchPage(header.round_number, path, `${outcome}-audits`, after);
+  const [title, column] = outcome === "passed" ? ["Passed audits", "Vested"] : ["Failed audits", "Forfeited"];
+  const rows = items.map((item) =>
+    [createKeyLink(item.key), createRoundLink(item.audited_round), item[column.toLowerCase()]]);
+  return createSection(title, createTable(["Key", "Audited round", column], rows), links);
 }
 
 async function createRefundSection({ round_number: number, refunded_amount: amount }, after) {
@@ -129,8 +134,9 @@ export async function createRoundView(status, number, table = "workers", after =
   ]);
   const { header } = summary;
   const linkValidators = (indexes) => createKeyLinks(indexes.map((index) => opening.validators[index]));
-  const [audits, refunds, updateKeys] = await Promise.all([
-    createAuditSection(header, after),
+  const [failedAudits, passedAudits, refunds, updateKeys] = await Promise.all([
+    createAuditSection(header, "failed", after),
+    createAuditSection(header, "passed", after),
     createRefundSection(header, after),
     fetchUpdateKeys(number, validators, summary.juries),
   ]);
@@ -146,7 +152,8 @@ export async function createRoundView(status, number, table = "workers", after =
     Model: createDigest(header.model.digest),
   })), header.fallback_reason
     ? createNote(`Only replayed and reference updates were merged. ${explainFallback(header.fallback_reason)}`) : "");
-  if (after) return [totals, { audits, refunds, workers }[table]];
+  const pagedSections = { "failed-audits": failedAudits, "passed-audits": passedAudits, refunds, workers };
+  if (after) return [totals, pagedSections[table]];
   const zeros = Object.entries(summary.zero_reason_counts)
     .map(([reason, count]) => [formatCode(reason), count, explainZero(reason)]);
   const disputes = summary.juries.map((dispute) => [
@@ -160,10 +167,11 @@ export async function createRoundView(status, number, table = "workers", after =
   return [
     totals,
     createSection("Why updates earned zero", createTable(["Reason", "Updates", "Meaning"], zeros)),
-    audits,
+    failedAudits,
     createSection("Disputes", createTable(["Worker", "Validators that disagreed", "Found wrong"], disputes)),
     refunds,
     workers,
+    passedAudits,
     createSection("Seconds from the reveal deadline", createTimeline(summary.diagnostics ?? header)),
     createSection("Validators", createTable(["Key", "Reward", "Result"], validatorRows)),
   ];

@@ -3,13 +3,13 @@
 import { createAccountView, createUnresolvedKeyView, findKeys } from "./accounts.js";
 import { UnreachableError } from "./api.js";
 import { createPlaceholder, createSection, setContent } from "./elements.js";
-import { createBalancesView, createSettlementsView, createValidatorsView } from "./ledger.js";
+import { createBalancesView, createSettlementView, createSettlementsView, createValidatorsView } from "./ledger.js";
 import { createRoundListView, createRoundView } from "./rounds.js";
 
 // `createView` gets the groups of `pattern`. With `getVersion`, it runs only when that changes.
 const ROUTES = [
   {
-    pattern: /^round\/(\d{1,15})(?:\/(?:(audits|refunds|workers)\/)?([0-9a-f]{64}))?$/,
+    pattern: /^round\/(\d{1,15})(?:\/(?:(failed-audits|passed-audits|refunds|workers)\/)?([0-9a-f]{64}))?$/,
     createView: (number, table, after) => createRoundView(state.status, Number(number), table, after),
     getVersion: () => state.historyId,
   },
@@ -22,6 +22,11 @@ const ROUTES = [
     pattern: /^settlements(?:\/(\d{1,15}))?$/,
     createView: createSettlementsView,
     getVersion: () => [state.historyId, state.status.version, state.totals],
+  },
+  {
+    pattern: /^settlement\/(\d{1,15})(?:\/(\d{1,15}))?$/,
+    createView: createSettlementView,
+    getVersion: () => state.historyId,
   },
   { pattern: /^balances(?:\/([0-9a-f]{64}))?$/, createView: createBalancesView },
   { pattern: /^validators$/, createView: () => createValidatorsView(state.status) },

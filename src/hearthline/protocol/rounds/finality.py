@@ -87,7 +87,12 @@ class FinalityCache:
 
 
 def finalize_round(
-    pool_id: Digest, secret: bytes, pool: PoolState, round_: Round, cache: FinalityCache
+    pool_id: Digest,
+    secret: bytes,
+    pool: PoolState,
+    round_: Round,
+    cache: FinalityCache,
+    unix_time_s: int | None,
 ) -> RoundRecord:
     """Return the record of `round_`, whose `final_model` is set, and apply it to `pool`."""
     results = round_.committees.build_results()
@@ -99,7 +104,7 @@ def finalize_round(
     )
     disputed_keys = pool.vesting.list_disputed_keys()
     body, has_waived_dispute = _settle_round(pool, round_, results, workers, sample_seed)
-    header = _build_header(round_, body, workers, results)
+    header = replace(_build_header(round_, body, workers, results), unix_time_s=unix_time_s)
     _advance_pool(pool, round_, header, body)
     disputed_keys.update(results.sample_disputes)
     _advance_fallback(pool, header, body, disputed_keys, has_waived_dispute=has_waived_dispute)
