@@ -81,6 +81,21 @@ def test_total_budget_covers_the_claims_of_a_last_round_with_more_work_than_rewa
     check_money(study)
 
 
+def test_total_budget_covers_a_newcomer_whose_first_update_fails_a_test():
+    keys, training = world.build_keys("worker", 30), TrainingConfig(shard_sequence_count=8192)
+    options = {"round_reward": 10**6, "total_budget": 10**6, "full_reward_worker_count": 10}
+    study = PayStudy(create_pool(8, training=training, **options))
+    study.pool.vet_workers(keys[3:])
+    works = dict.fromkeys(keys, HONEST_WORK) | dict.fromkeys(keys[:3], Work(divergence_ratio=4.2))
+    updates = study.run_round(works).body.updates
+    study.run_remaining_audits()
+    assert study.sum_vested(keys) == sum(item.reward + item.deferred_reward for item in updates)
+    assert study.vested_amounts[keys[0]] == pytest.approx(
+        study.vested_amounts[keys[-1]] * 0.9, abs=1
+    )
+    check_money(study)
+
+
 def test_false_claims_take_no_pay_of_the_last_round():
     options = {"vetted_keys": (*KEYS, *SYBILS), "total_budget": 14 * 10**5, "validator_percent": 0}
     study = run_mixed_round(DIVERGED_COPY, **options)
@@ -118,7 +133,7 @@ def test_share_that_has_vested_is_not_refunded_when_its_key_fails(vested_amount,
     ledger.add_shares(1, RoundShares(100, None, shares), [0, 0])
     vesting = Transfer(KEYS[1], vested_amount, 0, TransferReason.AUDIT_PASSED, 1)
     ledger.update_shares([vesting, Transfer(KEYS[1], 0, 0, TransferReason.AUDIT_FAILED, 2)], ())
-    assert ledger.sum_credible_refunds(set()) == expected
+    assert ledger.sum_claim_refunds() == expected
 
 
 @pytest.fixture(scope="module")

@@ -143,9 +143,10 @@ def test_released_pay_never_exceeds_the_rewards_of_all_rounds():
 
 
 def test_released_pay_stays_within_the_total_budget():
-    options = {"round_reward": 10**6, "total_budget": 15 * 10**5, "full_reward_worker_count": 10}
-    study = run_rounds([DIVERGED_WORK] * 2, **options)
+    study = run_rounds([DIVERGED_WORK] * 2, round_reward=10**6, full_reward_worker_count=10)
     assert study.pool.machine.get_status().deferred_amount > 15 * 10**5
+    parameters = replace(study.pool.machine.parameters, total_budget=15 * 10**5)
+    study.pool.propose_entry(entries.SetParameters(parameters))
     study.run_remaining_audits()
     assert 10**6 < study.pool.machine.get_status().spent_amount <= 15 * 10**5
     check_money(study)
@@ -209,12 +210,26 @@ def test_total_budget_keeps_room_for_the_failed_test_of_a_newcomer_with_pending_
     check_money(study)
 
 
-def test_claims_of_sybils_take_none_of_the_total_budget():
-    options = {"round_reward": 10**6, "total_budget": 30 * 10**5}
-    study = run_beside_sybils(60, 2, **options)
-    status = study.pool.machine.get_status()
-    assert status.spent_amount + status.deferred_amount > 30 * 10**5
-    assert study.pool.machine.pool.get_stop_reason() is None
+def spend_total_budget(sybil_count):
+    """Return the rounds that train, and the pay of KEYS. New Sybils fail a test in each round."""
+    options = {"round_reward": 10**6, "total_budget": 4 * 10**6, "slot_retention_rounds": 3}
+    study = run_rounds([], full_reward_worker_count=31, replays_per_validator=8, **options)
+    pool, round_count = study.pool, 0
+    pool.vet_workers(KEYS)
+    while not pool.machine.pool.get_stop_reason() or pool.machine.pool.vesting.needs_audits:
+        works = {}
+        if not pool.machine.pool.get_stop_reason():
+            sybils = world.build_keys(f"sybil-{(round_count := round_count + 1)}", sybil_count)
+            works = dict.fromkeys([*KEYS, REFERENCE_KEY], HONEST_WORK)
+            works |= dict.fromkeys(sybils, DIVERGED_COPY)
+        study.run_round(works)
+    check_money(study)
+    assert study.vested_amounts.total() == study.sum_vested([*KEYS, REFERENCE_KEY])
+    return round_count, study.sum_vested(KEYS)
+
+
+def test_claims_of_sybils_only_delay_the_rounds_that_total_budget_pays():
+    assert spend_total_budget(60) == pytest.approx(spend_total_budget(0), rel=0.001)
 
 
 def test_flood_of_failed_tests_evicts_no_untested_claim(monkeypatch):

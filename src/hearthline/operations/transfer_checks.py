@@ -189,7 +189,7 @@ class PendingAmounts:
             return
         min_amount = opening.reward_budget
         if is_exact and (ledger := self._refunds.ledger):
-            _, refund_amount = ledger.limit_amounts(range(len(ledger.claim_periods)), None)
+            refund_amount = ledger.sum_claim_refunds()
             min_amount = max(min_amount, max_amount - self._claims.sum_amounts() - refund_amount)
         if not min_amount <= amount <= max_amount:
             yield f"remaining_budget is {amount}, expected {min_amount} to {max_amount}"

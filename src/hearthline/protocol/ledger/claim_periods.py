@@ -43,7 +43,7 @@ class RoundShares(NamedTuple):
     """The shares of a round in which repricing can add something."""
 
     budget: int
-    max_amount: int | None  # of all tiers below `SUSPECT`, if `total_budget` has limited them
+    max_amount: int | None  # of all tiers, if `total_budget` has limited them
     shares: Sequence[tuple[Tier, PublicKey, Share]]
 
 
@@ -119,16 +119,16 @@ class ClaimPeriod(msgspec.Struct):
             min(full_amount, self.budget * full_amount // max(1, divisor))
             for full_amount, divisor in zip(self.full_amounts, divisors, strict=True)
         ]
-        credible_amount = max(1, sum(totals[: Tier.SUSPECT]))
-        max_amount = min(credible_amount, self.max_amount or credible_amount)
+        total_amount = max(1, sum(totals))
+        max_amount = min(total_amount, self.max_amount or total_amount)
         for tier, shares in zip(Tier, self.shares, strict=True):
-            last_tier = max(tier, Tier.UNTESTED) if self.max_amount else tier
+            last_tier = Tier.SUSPECT if self.max_amount else tier
             removed_amount = sum(self.removed_amounts[: last_tier + 1])
             if 100 * removed_amount <= NEGLIGIBLE_PERCENT * divisors[last_tier]:
                 continue
             if not (shortfall := sum(share.shortfall for share in shares.values())):
                 continue
-            total = totals[tier] * max_amount // credible_amount
+            total = totals[tier] * max_amount // total_amount
             total *= sum(share.full_amount for share in shares.values())
             total //= max(1, self.full_amounts[tier])
             total = min(shortfall, total - sum(share.amount for share in shares.values()))

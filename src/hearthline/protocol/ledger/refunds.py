@@ -7,7 +7,7 @@ award, with a sample in proportion to the shortfalls. A false update therefore e
 Deferred pay is refunded in the same way, by the amounts that a `ClaimPeriod` computes.
 """
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from typing import TypeVar
 
 import msgspec
@@ -18,7 +18,6 @@ from hearthline.protocol.ledger.claim_periods import (
     NEGLIGIBLE_PERCENT,
     ClaimPeriod,
     RoundShares,
-    Tier,
 )
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 
@@ -155,14 +154,9 @@ class RefundLedger(msgspec.Struct):
             for key in expired_keys:
                 period.remove_key(key)
 
-    def sum_credible_refunds(self, kept_keys: Set[PublicKey]) -> int:
-        """Return what the claim periods would refund now; of suspect shares, only `kept_keys`'."""
-        return sum(
-            amount
-            for period in self.claim_periods
-            for tier, key, amount in period.iterate_refunds()
-            if tier is not Tier.SUSPECT or key in kept_keys
-        )
+    def sum_claim_refunds(self) -> int:
+        """Return what the claim periods would refund now."""
+        return self.limit_amounts(range(len(self.claim_periods)), None)[1]
 
     def list_samples(self) -> list[AuditTarget]:
         """Return the updates with which refunds may be audited."""

@@ -250,7 +250,7 @@ class VestingLedger(msgspec.Struct):
         """
         if not self.claims:
             return {}
-        parameters, kept_keys = opening.parameters, self._list_kept_keys(proven_keys)
+        parameters, kept_keys = opening.parameters, {*proven_keys, *map(get_key, self.accounts)}
         oldest_round = opening.round_number - parameters.slot_retention_rounds
         expired: dict[PublicKey, bool] = {}
         for claim_id, claim in sorted(self.claims.items(), key=lambda item: not item[1].is_suspect):
@@ -265,17 +265,6 @@ class VestingLedger(msgspec.Struct):
                     self.deferred_amount -= self.claims.pop(claim_id).amount
                     expired.setdefault(key, False)
         return expired
-
-    def sum_credible_claims(self, proven_keys: Set[PublicKey]) -> int:
-        """Return the claims and their refunds, without those that can expire by their age."""
-        if not (self.claims or self.refunds.claim_periods):
-            return 0
-        kept_keys = self._list_kept_keys(proven_keys)
-        return self.refunds.sum_credible_refunds(kept_keys) + sum(
-            claim.amount
-            for claim_id, claim in self.claims.items()
-            if not claim.is_suspect or get_key(claim_id) in kept_keys
-        )
 
     def describe_stalled_audits(self) -> str | None:
         """Return the remedy for the oldest audit that has stalled repeatedly, if there is one."""
@@ -328,10 +317,6 @@ class VestingLedger(msgspec.Struct):
                 samples += tranche.samples
                 samples += (part.sample for part in tranche.parts if part.sample)
         return samples
-
-    def _list_kept_keys(self, proven_keys: Set[PublicKey]) -> set[PublicKey]:
-        """Return the keys whose claims do not expire."""
-        return {*proven_keys, *map(get_key, self.accounts)}
 
     def _find_account_id(self, target: AuditTarget) -> AccountId:
         """Return the account or claim whose audit replays `target`."""

@@ -57,6 +57,7 @@ class _WorkerSettlement:
     awards: list[Award] = field(default_factory=list)
     deferrals: list[Deferral] = field(default_factory=list)  # without their disputes
     shares: RoundShares | None = None
+    credible_amount: int = 0
 
 
 class FinalityCache:
@@ -210,6 +211,7 @@ def _settle_workers(
         body.updates.extend(updates)
     yield
     settlement.shares = rewards.build_shares(targets.__getitem__)
+    settlement.credible_amount = rewards.credible_amount
 
 
 def _sum_updates(updates: Sequence[UpdateResult]) -> dict[str, int]:
@@ -241,6 +243,8 @@ def _settle_round(
     pay_units = [validator.pay_units for validator in results.validators]
     rewards = compute_validator_rewards(opening, round_.challenge.rules, pay_units)
     pool.progress.spent_amount += workers.totals["worker_reward"] + sum(rewards)
+    if workers.credible_amount:
+        pool.progress.last_payout = workers.credible_amount + sum(rewards)
     transfers = _settle_awards(pool, round_, results, workers, sample_seed)
     refund_inputs, expired = RefundInputs(), {}
     if round_.abandon_reason is None:
@@ -374,12 +378,11 @@ def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: Rou
     pool.reference = compute_next_reference(body)
     pool.schedule = advance_schedule(body.opening, header)
     pool.progress.add_round(body.opening.parameters, header, body.refund_inputs.claim_amount)
-    pool.progress.update_last_payout(header, body.updates)
     if header.job_number != pool.job_number:  # the next job was logged during this round
         pool.reset_training()
     accepted_keys = pool.established.add_round(body, header)
-    proven_keys = pool.established.list_proven_keys()
-    pool.progress.claimed_amount = pool.vesting.sum_credible_claims(proven_keys)
+    refund_amount = pool.vesting.refunds.sum_claim_refunds()
+    pool.progress.claimed_amount = pool.vesting.deferred_amount + refund_amount
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
     departed_count = pool.vesting.count_departed_accounts(accepted_keys)
     backlog_warning = describe_backlog(body.opening, departed_count)

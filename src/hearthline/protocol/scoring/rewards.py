@@ -47,6 +47,12 @@ class WorkerRewards(NamedTuple):
         """Each update's deferred reward."""
         return [item if tier else 0 for tier, item in zip(self.tiers, self.amounts, strict=True)]
 
+    @property
+    def credible_amount(self) -> int:
+        """What the round would cost without `total_budget`, and without claims that are free."""
+        rows = zip(self.tiers, self.diluted_amounts, strict=True)
+        return sum(amount for tier, amount in rows if tier < Tier.SUSPECT)
+
     def get_shortfall(self, index: int) -> int:
         """Return the most that forfeits can refund to the pending update `index`."""
         return self.full_amounts[index] - self.diluted_amounts[index]
@@ -157,8 +163,7 @@ def compute_worker_rewards(
     if opening.remaining_budget is None:
         return rewards
     max_amount = opening.remaining_budget - validator_budget
-    total = sum(item for tier, item in zip(tiers, amounts, strict=True) if tier < Tier.SUSPECT)
-    if total <= max_amount:
+    if (total := sum(amounts)) <= max_amount:
         return rewards
     return rewards._replace(amounts=_pay_shares(amounts, total, max_amount), max_amount=max_amount)
 

@@ -6,7 +6,7 @@ import msgspec
 
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import RoundHeader, UpdateResult
+from hearthline.protocol.records import RoundHeader
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 
 
@@ -14,13 +14,13 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
     """What the pool has spent and achieved. Losses are in units of 1e-9 nats."""
 
     spent_amount: int = 0  # all rewards that were not forfeited
-    last_payout: int = 0  # with credible claims, of the last round that paid for an update
+    last_payout: int = 0  # of the last round with a `WorkerRewards.credible_amount`
     trained_round_count: int = 0  # rounds that accepted an update
     loss: int | None = None  # the latest evaluation loss
     plateau_loss: int | None = None  # the loss at the last progress
     plateau_round_count: int = 0  # trained rounds since then; negative after `defer_plateau`
     reserved_amount: int = 0  # forfeits that may still be refunded
-    claimed_amount: int = 0  # deferred pay for which `total_budget` keeps room
+    claimed_amount: int = 0  # deferred pay and its refunds, for which `total_budget` keeps room
     # `round_reward` less the payout, over all rounds. Released pay can make it negative.
     unspent_amount: int = 0
     # By key: pending amounts that the operator had paid out before a restore lost their audits.
@@ -45,17 +45,6 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
             self.plateau_loss, self.plateau_round_count = header.evaluation_loss, 0
         else:
             self.plateau_round_count += 1
-
-    def update_last_payout(self, header: RoundHeader, updates: Iterable[UpdateResult]) -> None:
-        """Estimate the next round's cost. Suspect claims are free to make, so they do not count."""
-        amount = header.worker_reward + sum(
-            item.deferred_reward
-            for item in updates
-            if item.deferral_reason
-            and (item.standing.is_vetted or not item.deferral_reason.is_failed_test)
-        )
-        if amount:
-            self.last_payout = amount + header.validator_reward
 
     def defer_plateau(self, parameters: Parameters) -> None:
         """Measure progress from the loss after `plateau_rounds` further rounds.
@@ -103,9 +92,10 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
                 for name, amount in reserves.items()
                 if amount
             )
+            outlook = "; training resumes if audits free enough" if reserve else ""
             return (
                 f"{self.spent_amount:,} of total_budget ({budget:,}) is spent, {reserve}and "
-                "the rest does not pay for another round; raise total_budget to continue"
+                f"the rest does not pay for another round{outlook}; raise total_budget to continue"
             )
         if 0 < parameters.max_rounds <= self.trained_round_count:
             return f"max_rounds ({parameters.max_rounds}) is reached; raise it to continue"
