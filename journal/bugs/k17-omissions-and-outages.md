@@ -1,4 +1,4 @@
-# `verify` cannot see omitted reports or an invented outage (open)
+# `verify` cannot see omitted reports or an invented outage (a limit)
 
 **Found by** a review of the code. The holder of the pool key can publish a round without a failed audit or a
 dissenting report, with an extension that no outage caused, or as abandoned.
@@ -20,10 +20,10 @@ and `verify` must pass that pool.
 More evidence does not help. Signatures of storage nodes are the operator's own. Validators could number their reports
 or sign the outages that they see, but a lost report leaves the same gap, and the operator can cause a real outage.
 
-An omitted audit vests nothing, and a published round cannot be changed later: the next round's committees sign its
+`verify` prints each extension and abandonment as not checked. An omitted audit vests nothing, and a published round cannot be changed later: the next round's committees sign its
 digest.
 
 **Cost.** Not measured; a few comparisons per round.
 
 **Test.** In `tests/operations/test_forged_records.py`, the tests of extensions and deadlines.
-`test_failed_audit_cannot_be_omitted_with_its_replays` and `test_extension_cannot_be_invented` are expected to fail.
+`test_audit_that_is_omitted_with_its_replays_must_be_trusted` and `test_extension_must_be_trusted` assert the limit.

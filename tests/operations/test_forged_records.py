@@ -107,9 +107,9 @@ def test_failed_audit_cannot_be_omitted_while_its_replays_are_paid(study):
     assert "no result" in omit_failed_audit(study, keeps_replays=True)
 
 
-@pytest.mark.xfail(strict=True, reason="a record cannot show what its signer has left out")
-def test_failed_audit_cannot_be_omitted_with_its_replays(study):
-    assert omit_failed_audit(study, keeps_replays=False)
+def test_audit_that_is_omitted_with_its_replays_must_be_trusted(study):
+    """Lost reports give the same record."""
+    assert omit_failed_audit(study, keeps_replays=False) == ""
 
 
 @pytest.mark.parametrize("is_carried", [False, True])
@@ -136,8 +136,8 @@ def test_audit_needs_its_drawn_auditors(is_passed, is_carried):
         assert f"the audit of {shard.worker}" in forge_record(study, record, change)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the offset depends on secret audits")
-def test_audit_cannot_start_at_a_chosen_offset():
+def test_offset_of_an_audit_must_be_trusted():
+    """It depends on the timing of other audits, which are secret until they end."""
     study = create_study(40, replays_per_validator=4)
     study.run_round(WORKS)
     body = (record := study.run_round({})).body
@@ -149,7 +149,7 @@ def test_audit_cannot_start_at_a_chosen_offset():
         for key, report in zip(colluder_keys, audit.reports, strict=False)
     )
     forged = replace(audit, draw=replace(audit.draw, offset=offset), reports=reports)
-    assert forge_record(study, record, ("body.evidence.audits.0", lambda _: forged))
+    assert forge_record(study, record, ("body.evidence.audits.0", lambda _: forged)) == ""
 
 
 @pytest.mark.parametrize("validator_count", [10, 30])
@@ -178,9 +178,20 @@ def extend_reveal_window(duration_ms):
     return [*changes, ("header.extensions", lambda _: (extension,))]
 
 
-@pytest.mark.xfail(strict=True, reason="only the operator's nodes observe an outage")
-def test_extension_cannot_be_invented(study):
-    assert forge_record(study, study.records[-1], *extend_reveal_window(1000))
+def test_extension_must_be_trusted(study):
+    """Only the operator's nodes observe an outage."""
+    assert forge_record(study, study.records[-1], *extend_reveal_window(1000)) == ""
+
+
+def test_verify_names_the_extensions_and_abandonment_that_it_trusts(study):
+    record = study.records[-1]
+    for path, change in [*extend_reveal_window(1000), ("header.abandon_reason", lambda _: "stuck")]:
+        record = change_value(record, path, change)
+    verifier = RoundVerifier(Mock(), AsyncMock(), None)
+    assert verifier._list_skipped_checks(Mock(view=record, frozen=None))[-2:] == [
+        "that the cause log_outage extended the reveal window by 1000 ms",
+        "that the round was overdue when it was abandoned",
+    ]
 
 
 def test_extension_cannot_shorten_a_window(study):

@@ -156,6 +156,13 @@ class RoundVerifier:
         else:
             keys = check_penalties(pool_id, stored.view).unchecked_keys
             checks += list_unsigned_facts(stored.view.body)
+        header = stored.view.header
+        checks += (
+            f"that the cause {item.cause} extended the {item.phase} window by {item.duration_ms} ms"
+            for item in header.extensions
+        )
+        if header.abandon_reason is not None:
+            checks.append("that the round was overdue when it was abandoned")
         return checks + [f"the penalty of {key}, which no recorded vote shows" for key in keys]
 
     async def _check_slashes(self, body: RoundBody) -> None:
