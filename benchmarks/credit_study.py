@@ -9,6 +9,7 @@ from benchmarks.scoring_setup import build_parser, start_study
 from devtools.study.rounds import StudyRound
 from devtools.study.settings import Cohort, StudySettings, build_honest_cohorts, merge_by_mean
 from hearthline.model.adapter import dequantize_update
+from hearthline.model.scorer import compute_gain_gradient
 
 UNMEASURED_KEY_COUNT = 8
 
@@ -21,6 +22,21 @@ def compute_spearman(left, right):
         return ordered.searchsorted(values) + ordered.searchsorted(values, "right")
 
     return np.nan_to_num(np.corrcoef(compute_ranks(left), compute_ranks(right))[0, 1])
+
+
+def estimate_gains(pool, state, updates, batch_counts):
+    """Yield other estimates of the gains of `updates`, with their names."""
+    network, rows = pool.network, pool.training_set
+    updates = np.array([dequantize_update(network.spec, item) for item in updates])
+    yield "the other updates' mean", np.sum(updates * (updates.sum(axis=0) - updates), axis=1)
+    size = network.spec.batch_sequence_count
+    order = np.random.default_rng(state.round_number).permutation(rows.sequence_count)
+    gains = np.zeros(len(updates))
+    for count in range(1, max(batch_counts) + 1):
+        tokens = rows.get_sequences(order[(count - 1) * size : count * size])
+        gains = gains - updates @ compute_gain_gradient(network, state.adapter, tokens)
+        if count in batch_counts:
+            yield f"{count} training batches", gains
 
 
 def measure_round(pool, state, arguments):
@@ -54,6 +70,12 @@ def measure_round(pool, state, arguments):
         f"credit of full shards {compute_spearman(drops[is_full], credits[is_full]):.2f}",
         flush=True,
     )
+    if arguments.training_batches:
+        drops, full_updates = drops[is_full], [x for x, item in accepted if item.cohort != "slow"]
+        effects = drops + network.compute_loss(state.adapter, tokens)
+        print(f"  the true effects vary by {effects.std() / effects.mean():.0%}")
+        for name, gains in estimate_gains(pool, state, full_updates, arguments.training_batches):
+            print(f"  {name}: {compute_spearman(drops, gains):.2f}", flush=True)
     return next_state
 
 
@@ -63,6 +85,7 @@ def main():
     parser.add_argument("--partial-keys", type=int, default=6, help="that train 1/2, 1/4 or 1/8")
     parser.add_argument("--rounds", type=int, nargs="+", default=[1, 2, 3, 4, 8, 16, 30, 31])
     parser.add_argument("--test-sequences", type=int, default=2048)
+    parser.add_argument("--training-batches", type=int, nargs="*", help="per compared gradient")
     arguments = parser.parse_args()
     pool, state = start_study(arguments)
     settings = StudySettings(checks_honest_rows=False, process_count=arguments.processes)
