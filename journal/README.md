@@ -23,6 +23,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Contested screening under open training](open-screening.md)
 - [Bounding the delay of silent validators](silent-validators.md)
 - [Further jobs on one ledger](jobs.md)
+- [Joining with a token](joining.md)
 
 ## Protocol version 4
 

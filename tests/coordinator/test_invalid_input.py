@@ -8,6 +8,7 @@ import msgspec
 from msgspec.structs import replace
 from yarl import URL
 
+from hearthline.client.joining import CoordinatorChange, JoinRequest
 from hearthline.client.storage import ItemsRequest
 from hearthline.client.wire import ModelLoss, ValidatorHeartbeat
 from hearthline.coordinator.formats import Proposal
@@ -68,6 +69,13 @@ async def test_fuzzed_bodies_never_cause_a_server_error(cluster):
         "/internal/v1/reveal-checks": submissions[0].reveal,
         "/internal/v1/sum-checks": claim,
         "/internal/v1/proposals": [Proposal("id", [submissions[0].build_entry()])],
+        "/v1/joins": sign_message(
+            key, pool.pool_id, JoinRequest("storage", "0" * 64, "0" * 64, True)
+        ),
+        "/internal/v1/join-grants": entries.SetJoinGrant(
+            "node", entries.JoinGrant("node", "storage", "0" * 64, 0, b""), 0
+        ),
+        "/internal/v1/coordinators": CoordinatorChange("node", pool.config.coordinators[0]),
         "/internal/v1/entries": [
             submissions[0].build_entry(),
             SumEntry(claim, BlobRef("0" * 64, 1), 0),

@@ -48,7 +48,7 @@ async def run_with_equal_reads(pools, operations):
 
 
 async def test_simultaneous_set_commands_in_one_directory_all_apply(cluster):
-    names = ("total_budget", "retention_rounds", "max_rounds", "round_reward")
+    names = ("plateau_rounds", "retention_rounds", "max_rounds", "round_reward")
     barrier = threading.Barrier(len(names))
 
     def set_parameter(name, value):

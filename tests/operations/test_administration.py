@@ -1,5 +1,6 @@
 """The `hearthline pool` commands on running pools."""
 
+import asyncio
 import shutil
 
 import pytest
@@ -7,6 +8,7 @@ import pytest
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.local.pool import LocalPool
 from hearthline.model.standard_library import list_pool_files
+from hearthline.operations.first_start import is_never_started
 from hearthline.pool.config import find_free_ports, read_config
 from hearthline.pool.config_editing import write_parameters
 from hearthline.pool.directory import PoolDirectory
@@ -149,3 +151,26 @@ def test_rounds_verify_after_the_only_storage_node_is_replaced(nodes):
     run_training_round(pool)
     verdicts = invoke_json("verify", nodes.urls[0], "--first-round", first.round_number)
     assert verdicts[0]["model_digest"] == first.model.digest
+
+
+def test_parameters_are_set_in_the_file_only_before_the_first_start(tmp_path):
+    pool = create_tiny_pool(tmp_path, data=FILES[:15])
+    command = ("pool", "set", pool.path)
+    assert len(invoke_json(*command, "round_reward=7", "total_budget=70")) == 2
+    refusals = {
+        "round_reward=71": "exceeds total_budget",
+        "rank=4": "rank is immutable.*--rank",
+        "model.sequence_length=4": "sequence_length is immutable",
+        "allow_cleartext=true": "no parameter; edit it in pool.toml",
+    }
+    for assignment, message in (refusals | {"last_waived_round=1": "has not opened"}).items():
+        with pytest.raises(HearthlineError, match=message):
+            invoke_json(*command, assignment)
+    with LocalPool(pool) as nodes:
+        nodes.start_servers()
+        wait_for_storage(pool)
+        assert invoke_json(*command, "round_reward=70")[0]["old"] == 7
+        for assignment, message in refusals.items():
+            with pytest.raises(HearthlineError, match=message):
+                invoke_json(*command, assignment)
+    assert not asyncio.run(is_never_started(PoolDirectory(pool.path)))

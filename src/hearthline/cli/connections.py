@@ -59,11 +59,28 @@ def lock_config(pool_path: Path) -> AbstractContextManager[object]:
 
 
 def change_config(
-    pool_path: Path, operation: Callable[["PoolClients", "PoolDirectory"], Awaitable[ResultT]]
+    pool_path: Path,
+    operation: Callable[["PoolClients", "PoolDirectory"], Awaitable[ResultT]],
+    edit_unstarted_pool: Callable[["PoolDirectory"], ResultT] | None = None,
 ) -> ResultT:
-    """Call `run_as_operator` under `lock_config`."""
+    """Call `run_as_operator` under `lock_config`, once pool.toml has the joined coordinators.
+
+    Before the pool's first start, call `edit_unstarted_pool` instead, if it is given.
+    """
+    import asyncio
+
+    from hearthline.operations.first_start import is_never_started
+    from hearthline.operations.join_tokens import update_coordinators
+    from hearthline.pool.directory import PoolDirectory
+
+    async def run_operation(connection: "PoolClients", pool: PoolDirectory) -> ResultT:
+        await update_coordinators(connection, pool)
+        return await operation(connection, pool)
+
     with lock_config(pool_path):
-        return run_as_operator(pool_path, operation)
+        if edit_unstarted_pool and asyncio.run(is_never_started(pool := PoolDirectory(pool_path))):
+            return edit_unstarted_pool(pool)
+        return run_as_operator(pool_path, run_operation)
 
 
 def run_as_operator(

@@ -4,14 +4,13 @@ import logging
 import os
 import sys
 from pathlib import Path
-from typing import Annotated
+from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from hearthline.cli.options import (
     CacheDirectoryOption,
     DirectoryOption,
-    NameArgument,
     PoolArgument,
     PoolIdOption,
     UrlArgument,
@@ -22,6 +21,24 @@ from hearthline.cli.options import (
 from hearthline.cli.output import ExitCode, escape_text, print_json
 from hearthline.cli.worker_check import print_machine_check
 
+if TYPE_CHECKING:
+    from hearthline.protocol.entries import NodeRole
+
+ServerNameArgument = Annotated[
+    str | None, typer.Argument(metavar="[NAME]", help="The node's name; --token implies it.")
+]
+JoinOption = Annotated[
+    str | None,
+    typer.Option(
+        "--join",
+        metavar="URL",
+        envvar="HEARTHLINE_JOIN_URL",
+        help="First fetch POOL from the running pool at this URL.",
+    ),
+]
+TokenOption = Annotated[
+    str | None, typer.Option(envvar="HEARTHLINE_JOIN_TOKEN", help="The operator's join token.")
+]
 DataDirectoryOption = Annotated[
     Path | None, typer.Option(help="Directory of the node's data.  [default: POOL/nodes/NAME]")
 ]
@@ -50,19 +67,48 @@ def _configure_logging(role: str, as_json: bool = True) -> None:
         logging.getLogger().handlers[0].setFormatter(_TextFormatter())
 
 
+def _resolve_server_name(
+    role: "NodeRole", pool_path: Path, name: str | None, url: str | None, token: str | None
+) -> str:
+    """Return the node's name, after the join that `url` and `token` ask for."""
+    if url is None and token is None and name is not None:
+        return name
+    if url is None or token is None:
+        raise typer.BadParameter("give NAME, or both --join and --token")
+    urls = split_urls(url)
+
+    from hearthline.local.signals import run_until_signal
+    from hearthline.operations.join import join_machine
+    from hearthline.operations.join_tokens import parse_join_token
+
+    name = run_until_signal(join_machine(pool_path, role, urls, parse_join_token(token), name))
+    if name is None:
+        raise typer.Exit
+    return name
+
+
 def start_coordinator(
-    pool_path: PoolArgument, name: NameArgument, data_directory: DataDirectoryOption = None
+    pool_path: PoolArgument,
+    name: ServerNameArgument = None,
+    data_directory: DataDirectoryOption = None,
+    join_url: JoinOption = None,
+    token: TokenOption = None,
 ) -> None:
     """Run one coordinator."""
     from hearthline.local.coordinator import run_coordinator_process
     from hearthline.pool.directory import PoolDirectory
 
     _configure_logging("coordinator")
+    name = _resolve_server_name("coordinator", pool_path, name, join_url, token)
     run_coordinator_process(PoolDirectory(pool_path), name, data_directory)
 
 
 def start_storage(
-    pool_path: PoolArgument, name: NameArgument, data_directory: DataDirectoryOption = None
+    pool_path: PoolArgument,
+    name: ServerNameArgument = None,
+    data_directory: DataDirectoryOption = None,
+    join_url: JoinOption = None,
+    token: TokenOption = None,
 ) -> None:
     """Run one storage node, with its process_count processes."""
     os.environ["OPENBLAS_NUM_THREADS"] = "1"  # before numpy loads; threads slow small products
@@ -71,6 +117,7 @@ def start_storage(
     from hearthline.pool.directory import PoolDirectory
 
     _configure_logging("storage")
+    name = _resolve_server_name("storage", pool_path, name, join_url, token)
     run_storage_processes(PoolDirectory(pool_path), name, data_directory)
 
 

@@ -166,11 +166,14 @@ def set_parameters(
     ],
     as_json: JsonOption = False,
 ) -> None:
-    """Set parameters in the pool and in pool.toml."""
+    """Set parameters in the pool and in pool.toml, also before the first `up`."""
     from hearthline.operations.administration import apply_assignments
+    from hearthline.operations.first_start import write_initial_parameters
 
     changes = change_config(
-        pool_path, lambda connection, pool: apply_assignments(connection, pool, assignments)
+        pool_path,
+        lambda connection, pool: apply_assignments(connection, pool, assignments),
+        lambda pool: write_initial_parameters(pool, assignments),
     )
     print_changes(changes, as_json)
 

@@ -23,7 +23,12 @@ def start_pool(
     as_json: JsonOption = False,
 ) -> None:
     """Run all nodes of a pool here until Ctrl-C."""
-    from hearthline.local.pool import LocalPool, bypass_proxies, check_single_machine
+    from hearthline.local.pool import (
+        LocalPool,
+        bypass_proxies,
+        check_single_machine,
+        list_joined_names,
+    )
     from hearthline.local.signals import run_until_signal
     from hearthline.local.supervisor import Supervisor
     from hearthline.pool.directory import PoolDirectory
@@ -33,9 +38,12 @@ def start_pool(
     bypass_proxies(pool.config)
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with lock_directory(pool.path), LocalPool(pool) as local_pool:
-        check_single_machine(pool.config)
+        check_single_machine(pool.config, joined_names := list_joined_names(pool))
         if not as_json:
             fields = {"Pool": pool.pool_id, "URL": ",".join(local_pool.urls)}
+            if joined_names:
+                marker = pool.get_joined_marker("NAME")
+                fields["Elsewhere"] = f"{', '.join(joined_names)}; to run one here, delete {marker}"
             print_fields({**fields, "Logs": local_pool.get_log_path("*"), "Stop": "Ctrl-C"})
         local_pool.start_all(workers)
         report_health = _print_json_lines if as_json else _print_changes

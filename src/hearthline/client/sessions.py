@@ -15,7 +15,7 @@ from yarl import URL
 from hearthline.pool.config import is_loopback_url
 from hearthline.pool.tls import create_client_context
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
-from hearthline.timing import IDLE_CONNECTION_TIMEOUT_S
+from hearthline.timing import IDLE_CONNECTION_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 if sys.platform == "darwin":
     _TCP_KEEPIDLE = socket.TCP_KEEPALIVE
@@ -99,6 +99,16 @@ def _create_socket(address: aiohttp.AddrInfoType) -> socket.socket:
 def build_authorization_headers(token: str | None) -> dict[str, str]:
     """Return the request headers that carry `token`, if it is set."""
     return {"Authorization": f"Bearer {token}"} if token else {}
+
+
+async def is_node_running(session: aiohttp.ClientSession, url: str) -> bool:
+    """Return whether a node answers at `url`, healthy or not."""
+    try:
+        timeout = aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
+        async with session.get(f"{url}/healthz", timeout=timeout) as response:
+            return response.content_type == "application/json"  # unlike a proxy's error
+    except (aiohttp.ClientError, OSError):
+        return False
 
 
 async def read_response(response: aiohttp.ClientResponse) -> bytes:

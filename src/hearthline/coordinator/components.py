@@ -15,6 +15,7 @@ from hearthline.coordinator.peer_health import PeerHealth
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import Log
+from hearthline.coordinator.replication.roster import Roster
 from hearthline.coordinator.submissions import SubmissionHandler
 from hearthline.coordinator.tokens import TokenTable
 from hearthline.coordinator.writer import Writer
@@ -35,11 +36,13 @@ class Coordinator:
         replica: Replica,
         peers: Peers,
         data_directory: Path,
+        roster: Roster,
     ) -> None:
         self.pool = pool
         self.name = name
         self.replica = replica
         self.peers = peers
+        self.roster = roster
         self.peer_health = PeerHealth(name, peers)
         self.reader = LogReader(log, replica, peers)
         self.archiver = archiver = LogArchiver(

@@ -18,6 +18,7 @@ from hearthline.coordinator import (
     dashboard_api,
     internal_api,
     ledger_api,
+    membership_api,
     pool_api,
     relay_api,
     round_api,
@@ -42,12 +43,13 @@ from hearthline.coordinator.presence import end_validator_wait, log_offline_vali
 from hearthline.coordinator.replica import OutdatedRoundError, Replica
 from hearthline.coordinator.replication.factory import open_log
 from hearthline.coordinator.replication.log import Log
+from hearthline.coordinator.replication.roster import Roster
 from hearthline.coordinator.snapshots import run_trimming
 from hearthline.coordinator.storage_probes import probe_silent_nodes
 from hearthline.coordinator.streams import StreamServer
 from hearthline.coordinator.task_timings import log_task_timings
-from hearthline.pool.directory import PoolDirectory
-from hearthline.pool.files import lock_directory
+from hearthline.pool.directory import CONFIG_LOCK_FILE, UNSTARTED_FILE, PoolDirectory
+from hearthline.pool.files import lock_directory, lock_file
 from hearthline.protocol.entries import AwaitValidators, SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.service import METRICS_REGISTRY, Priority, create_application, serve_application
@@ -64,6 +66,7 @@ ENDPOINTS = [
     *alerts.ENDPOINTS,
     *dashboard_api.ENDPOINTS,
     *internal_api.ENDPOINTS,
+    *membership_api.ENDPOINTS,
 ]
 
 _logger = logging.getLogger(__name__)
@@ -73,6 +76,7 @@ async def run_coordinator(
     pool: PoolDirectory, name: str, data_directory: Path | None = None
 ) -> None:
     """Run the coordinator `name` of `pool` until cancelled."""
+    await _record_first_start(pool)
     configs, tls = {config.name: config for config in pool.config.coordinators}, pool.config.tls
     if name not in configs:
         raise HearthlineError(
@@ -80,11 +84,7 @@ async def run_coordinator(
         )
     directory = data_directory or pool.get_node_directory(name)
     directory.mkdir(mode=0o700, parents=True, exist_ok=True)
-    peer_urls = {
-        config.name: config.internal_url or config.url
-        for config in configs.values()
-        if config.name != name
-    }
+    roster = Roster(pool, name)
     gc.freeze()  # full collections then skip the imported modules
     gc.set_threshold(YOUNG_OBJECT_COUNT)
     async with AsyncExitStack() as stack:
@@ -96,18 +96,27 @@ async def run_coordinator(
         try:
             replica.apply_snapshot(await database.run_query(read_snapshot))
         except OutdatedRoundError:
-            if not peer_urls:  # otherwise a peer may have a later checkpoint
+            if len(configs) == 1:  # otherwise a peer may have a later checkpoint
                 raise
-        log = await stack.enter_async_context(open_log(pool, name, directory))
+        log = await stack.enter_async_context(open_log(pool, name, directory, roster))
         session = await stack.enter_async_context(create_session(pool.config.ca_file))
-        peers = Peers(peer_urls, pool.operator_token, session)
-        coordinator, config = Coordinator(pool, name, log, replica, peers, directory), configs[name]
+        peers, config = Peers({}, pool.operator_token, session), configs[name]
+        roster.add_listener(partial(peers.set_coordinators, name))
+        coordinator = Coordinator(pool, name, log, replica, peers, directory, roster)
         collector = CoordinatorCollector(coordinator)
         application = build_application(coordinator)
         application[METRICS_REGISTRY].register(collector)
         async with serve_application(application, config.listen, tls, config.internal_listen):
             _logger.info("%s listens on %s", name, config.listen)
             await run_background_tasks(coordinator, log, peers, collector)
+
+
+async def _record_first_start(pool: PoolDirectory) -> None:
+    """From here on, `pool set` changes the log, and not only pool.toml."""
+    if (path := pool.path / UNSTARTED_FILE).exists():
+        with suppress(OSError):  # the directory may be read-only
+            async with lock_file(pool.path / CONFIG_LOCK_FILE):
+                path.unlink()
 
 
 def build_application(coordinator: Coordinator) -> web.Application:
@@ -160,6 +169,7 @@ async def run_background_tasks(
         )
         tasks.create_task(collector.follow_rounds())
         tasks.create_task(peers.run_streams())
+        tasks.create_task(membership_api.follow_coordinator_list(coordinator))
         tasks.create_task(coordinator.peer_health.monitor_peers())
         tasks.create_task(schedule_collections(replica))
         tasks.create_task(prepare_finality(replica))

@@ -3,7 +3,6 @@
 import asyncio
 import time
 
-from hearthline.client.concurrency import open_task_group
 from hearthline.coordinator.peers import Peers
 from hearthline.protocol.errors import RefusedError
 from hearthline.timing import LOG_TIMEOUT_S, RESEND_TIMEOUT_S
@@ -22,9 +21,14 @@ class PeerHealth:
 
     async def monitor_peers(self) -> None:
         """Run until cancelled."""
-        async with open_task_group() as tasks:
-            for name in self._peers.urls:
-                tasks.create_task(self._monitor_peer(name))
+
+        async def monitor_listed_peer(name: str) -> None:
+            try:
+                await self._monitor_peer(name)
+            finally:
+                self.failures.pop(name, None)
+
+        await self._peers.run_for_each_peer(monitor_listed_peer)
 
     async def _monitor_peer(self, name: str) -> None:
         first_failure_s = None

@@ -1,14 +1,16 @@
 """Single, authenticated requests to the other coordinators."""
 
 import asyncio
-from collections.abc import AsyncIterator, Callable
-from contextlib import AsyncExitStack, asynccontextmanager
+from collections.abc import AsyncIterator, Callable, Coroutine, Sequence
+from contextlib import asynccontextmanager
 
 import aiohttp
 
+from hearthline.client.concurrency import open_task_group
 from hearthline.client.sessions import build_authorization_headers, read_response
 from hearthline.client.stream import StreamGroup
 from hearthline.client.wire import PROTOCOL_HEADER
+from hearthline.pool.config import CoordinatorConfig
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.version import PROTOCOL_VERSION
 
@@ -23,15 +25,46 @@ class Peers:
         }
         self.session = session
         self._streams: dict[str, StreamGroup] = {}
+        self._change = asyncio.Event()
+
+    def set_coordinators(self, own_name: str, nodes: Sequence[CoordinatorConfig]) -> None:
+        """Replace `urls`. A loop over the previous ones can continue."""
+        self.urls = {
+            node.name: node.internal_url or node.url for node in nodes if node.name != own_name
+        }
+        self._change.set()
+        self._change = asyncio.Event()
+
+    async def run_for_each_peer(
+        self, run: Callable[[str], Coroutine[object, object, None]]
+    ) -> None:
+        """Run `run` with the name of each peer for as long as it is listed, until cancelled."""
+        tasks: dict[tuple[str, str], asyncio.Task[None]] = {}
+        async with open_task_group() as group:
+            while True:
+                for peer in tasks.keys() - self.urls.items():
+                    tasks.pop(peer).cancel()
+                for peer in self.urls.items() - tasks.keys():
+                    tasks[peer] = group.create_task(run(peer[0]))
+                await self._change.wait()
 
     async def run_streams(self) -> None:
         """Keep a stream to each peer until cancelled, so that a new writer needs no handshake."""
-        async with AsyncExitStack() as stack:
-            for name, url in self.urls.items():
-                self._streams[name] = streams = StreamGroup(self.session, self._headers)
-                stack.push_async_callback(streams.close)
+        await self.run_for_each_peer(self._run_stream)
+
+    async def _run_stream(self, name: str) -> None:
+        self._streams[name] = streams = StreamGroup(self.session, self._headers)
+        try:
+            if url := self.urls.get(name):
                 streams.add_coordinator([url])
             await asyncio.Event().wait()
+        finally:
+            await streams.close()
+
+    def _get_url(self, name: str) -> str:
+        if name not in self.urls:
+            raise RefusedError(ErrorCode.UNAVAILABLE, f"peer {name} has left the pool")
+        return self.urls[name]
 
     async def send_call(self, name: str, path: str, timeout_s: float, body: bytes) -> bytes:
         """POST `body` to peer `name`, on its stream if that is connected."""
@@ -51,7 +84,7 @@ class Peers:
         try:
             async with self.session.request(
                 "GET" if body is None else "POST",
-                self.urls[name].rstrip("/") + path,
+                self._get_url(name).rstrip("/") + path,
                 data=body,
                 headers=self._headers,
                 timeout=aiohttp.ClientTimeout(
@@ -94,6 +127,7 @@ class Peers:
             except (RefusedError, ValueError):
                 return -1
 
-        indexes = await asyncio.gather(*map(fetch_index, self.urls))
-        ranking = sorted(zip(indexes, self.urls, strict=True), reverse=True)
+        names = list(self.urls)
+        indexes = await asyncio.gather(*map(fetch_index, names))
+        ranking = sorted(zip(indexes, names, strict=True), reverse=True)
         return {name: index for index, name in ranking if index >= 0}

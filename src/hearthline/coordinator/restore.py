@@ -109,6 +109,7 @@ def rebase_database(pool: PoolDirectory, path: Path, history: LostHistory) -> Po
                 state.process_operator_entry(WithdrawData(index))
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
         state.batch_usage = usage
+        state.membership.grants = {}  # a lost entry may have redeemed or revoked one
         _replace_storage_nodes(state, pool.config.storage_nodes, history.keeps_credentials)
         state.is_paused = was_paused or not history.keeps_credentials
         reward = state.parameters.round_reward

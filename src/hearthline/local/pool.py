@@ -3,6 +3,7 @@
 import asyncio
 import os
 import urllib.request
+from collections.abc import Collection
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -19,18 +20,27 @@ _MAX_NORMAL_PRIORITY_COUNT = 8
 _MODEL_NICENESS = 10
 
 
-def check_single_machine(config: PoolConfig) -> None:
+def list_joined_names(pool: PoolDirectory) -> list[str]:
+    """Return the servers that got a join token, and so run from another directory."""
+    names = [node.name for node in pool.config.coordinators]
+    names += (node.name for node in pool.config.storage)
+    return [name for name in names if pool.get_joined_marker(name).exists()]
+
+
+def check_single_machine(config: PoolConfig, joined_names: Collection[str] = ()) -> None:
     """Refuse the copy of a deployed pool: its nodes and keys would then run twice."""
     advice = "start each node on its own machine with `hearthline coordinator` or `storage`"
     names: dict[str, str] = {}
     nodes: list[CoordinatorConfig | StorageConfig] = [*config.coordinators, *config.storage]
+    nodes = [node for node in nodes if node.name not in joined_names]
     for node in nodes:
         if (name := names.setdefault(node.listen, node.name)) != node.name:
             raise HearthlineError(f"{name} and {node.name} both listen on {node.listen}; {advice}")
 
     async def check_coordinators() -> dict[str, str]:
         async with create_session(config.ca_file) as session:
-            return await check_health(session, config.coordinator_urls)
+            urls = (node.url for node in config.coordinators if node in nodes)
+            return await check_health(session, urls)
 
     for url, state in asyncio.run(check_coordinators()).items():
         if state == HEALTHY:
@@ -78,11 +88,14 @@ class LocalPool(ProcessGroup):
             self.start_worker(name)
 
     def start_servers(self) -> None:
-        """Start every coordinator and storage node of the configuration."""
+        """Start every coordinator and storage node of the configuration, but no joined one."""
+        joined_names = list_joined_names(self.pool)
         for coordinator in self.pool.config.coordinators:
-            self.start_coordinator(coordinator.name)
-        for storage_node in self.pool.config.storage_processes:
-            self.start_storage(storage_node.name)
+            if coordinator.name not in joined_names:
+                self.start_coordinator(coordinator.name)
+        for table in self.pool.config.storage:
+            for process in () if table.name in joined_names else table.list_processes():
+                self.start_storage(process.name)
 
     def start_coordinator(self, name: str, **options: object) -> None:
         """Start coordinator `name`; `options` are keyword arguments of `run_coordinator`."""

@@ -185,12 +185,22 @@ async def apply_assignments(
     return list_parameter_changes(previous, parameters)
 
 
+def check_new_parameters(previous: Parameters, parameters: Parameters) -> None:
+    """Raise if a value that differs from `previous` cannot work."""
+    if parameters.payout_address_pattern != previous.payout_address_pattern:
+        compile_address_pattern(parameters.payout_address_pattern)
+    reward, budget = parameters.round_reward, parameters.total_budget
+    if reward != previous.round_reward and 0 < budget < reward:
+        raise HearthlineError(
+            f"round_reward ({reward:,}) exceeds total_budget ({budget:,}); lower it, or raise both"
+        )
+
+
 async def _log_parameters(
     connection: PoolClients, previous: Parameters, parameters: Parameters
 ) -> None:
     """Replace `previous` by `parameters` from the next round on."""
-    if parameters.payout_address_pattern != previous.payout_address_pattern:
-        compile_address_pattern(parameters.payout_address_pattern)
+    check_new_parameters(previous, parameters)
     if parameters != previous:
         await connection.append_entry(entries.SetParameters(parameters, previous=previous))
 

@@ -25,6 +25,7 @@ from hearthline.pool import directory as layout
 from hearthline.pool import files
 from hearthline.pool.config import PoolConfig, StorageConfig, convert_config, get_configured_name
 from hearthline.pool.config_editing import build_storage_config
+from hearthline.pool.coordinator_list import CoordinatorList
 from hearthline.pool.log_archive import ADDRESSES_SLOT, FIRST_VERSION, ObjectName
 from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.protocol.errors import RefusedError
@@ -105,9 +106,11 @@ async def _download_from_bucket(bucket: Bucket, blob: BlobRef, directory: Path) 
 
 
 def build_archived_config(state: StateObject, object_store: ObjectStoreConfig | None) -> PoolConfig:
-    """Return a coordinator's pool.toml, with the logged parameters and storage nodes."""
+    """Return a coordinator's pool.toml, with the logged parameters and nodes."""
     table = tomllib.loads(state.config_toml.decode("utf-8-sig"))
     config = convert_config(table, f"the archived {layout.CONFIG_FILE}")
+    pool_state = load_state(state.machine_state)[0]
+    config = CoordinatorList.from_log(pool_state.membership).update_config(config)
     tables = {node.name: node for node in config.storage}
     process_counts = Counter(map(get_configured_name, state.storage_nodes))
 
@@ -126,6 +129,6 @@ def build_archived_config(state: StateObject, object_store: ObjectStoreConfig | 
     return replace(
         config,
         storage=tuple(map(build_table, nodes)),
-        parameters=load_state(state.machine_state)[0].parameters,
+        parameters=pool_state.parameters,
         object_store=config.object_store or object_store,
     )

@@ -145,6 +145,7 @@ def create_pool(
             ),
         )
         write_config(path / layout.CONFIG_FILE, replace(config, parameters=parameters))
+        write_atomically(path / layout.UNSTARTED_FILE, b"")
         write_atomically(path / layout.GENESIS_FILE, msgspec.json.encode(genesis))
     return PoolDirectory(path)
 

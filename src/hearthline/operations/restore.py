@@ -12,7 +12,7 @@ from typing import NamedTuple
 import aiohttp
 import msgspec
 
-from hearthline.client.sessions import create_session
+from hearthline.client.sessions import create_session, is_node_running
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
 from hearthline.coordinator.database import DATABASE_FILE_NAME
@@ -35,7 +35,8 @@ from hearthline.operations.backup import GENESIS_COPY, STORE_PATTERNS, Manifest,
 from hearthline.pool import directory as layout
 from hearthline.pool import files, segments
 from hearthline.pool.config import PoolConfig, convert_config, get_configured_name, write_config
-from hearthline.pool.config_editing import write_token_version
+from hearthline.pool.config_editing import write_coordinators, write_token_version
+from hearthline.pool.coordinator_list import CoordinatorList
 from hearthline.pool.directory import PoolDirectory, read_secret
 from hearthline.pool.jobs import read_job_records
 from hearthline.pool.keys import load_key
@@ -46,9 +47,7 @@ from hearthline.protocol.crypto import Digest, PublicKey, get_public_key
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.pool_state import PoolState
-from hearthline.timing import REQUEST_TIMEOUT_S
 
-_PROBE_TIMEOUT = aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
 _STAGING_DIRECTORY = ".restore"
 
 
@@ -298,7 +297,12 @@ def _install_state(inputs: PoolDirectory, state: PoolState, pool_path: Path) -> 
     if not (pool_path / layout.SECRET_FILE).exists():
         secret_text = f"{inputs.secret.hex()}\n".encode()
         files.write_atomically(pool_path / layout.SECRET_FILE, secret_text, 0o600)
-    for node in inputs.config.coordinators:
+    logged, nodes = CoordinatorList.from_log(state.membership), inputs.config.coordinators
+    is_later = logged.version > (inputs.config.coordinators_version or 0)
+    if is_later and len(nodes) > 1 and set(nodes) <= set(logged.nodes):  # some have joined since
+        nodes = logged.nodes
+    write_coordinators(config_path, CoordinatorList(logged.version, nodes))
+    for node in nodes:
         path = pool_path / layout.NODES_DIRECTORY / node.name / DATABASE_FILE_NAME
         files.copy_file(inputs.path / DATABASE_FILE_NAME, path)
     files.copy_file(inputs.path / layout.GENESIS_FILE, pool_path / layout.GENESIS_FILE)
@@ -365,15 +369,9 @@ async def _check_target(
                 "archive; move it elsewhere to restore anyway"
             )
 
-    async def is_running(url: str) -> bool:
-        try:
-            async with session.get(f"{url}/healthz", timeout=_PROBE_TIMEOUT) as response:
-                return response.content_type == "application/json"  # unlike a proxy's error
-        except (aiohttp.ClientError, OSError):
-            return False
-
     urls = config.coordinator_urls
-    for url, has_answered in zip(urls, await asyncio.gather(*map(is_running, urls)), strict=True):
+    answers = await asyncio.gather(*(is_node_running(session, url) for url in urls))
+    for url, has_answered in zip(urls, answers, strict=True):
         if has_answered:
             raise HearthlineError(f"the coordinator at {url} is running; stop it first")
 

@@ -4,6 +4,7 @@ import ipaddress
 import random
 import socket
 from collections import Counter
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Annotated, Any, Literal
 from urllib.parse import urlsplit
@@ -102,6 +103,20 @@ def get_configured_name(node: StorageNode) -> str:
     return node.name.partition("@")[0]
 
 
+def record_shared_hosts(
+    nodes: Sequence[StorageNode], hosts: Sequence[str]
+) -> tuple[StorageNode, ...]:
+    """Return `nodes` with those of their `hosts` that are shared.
+
+    On the only host, none is recorded, so the nodes keep copies for each other.
+    """
+    counts = Counter(hosts)
+    return tuple(
+        msgspec.structs.replace(node, host=host if 1 < counts[host] < len(nodes) else msgspec.UNSET)
+        for node, host in zip(nodes, hosts, strict=True)
+    )
+
+
 def _add_to_port(address: str, offset: int) -> str:
     host, _, port = address.rpartition(":")
     return f"{host}:{int(port) + offset}"
@@ -186,6 +201,9 @@ class PoolConfig(_Section, frozen=True):
         int, Meta(ge=0, description="The longest that round 1 waits for validators' self-tests.")
     ] = 600
     format_version: Literal[2] = 2
+    coordinators_version: Annotated[
+        int | None, Meta(description="Of [[coordinators]]; a later list of the pool replaces them.")
+    ] = None
     object_store: ObjectStoreConfig | None = None
     removed_storage: tuple[StorageConfig, ...] | None = None  # they start only to hand over blobs
     # Only for tests and benchmarks, such as those with scripted storage nodes. With it, nothing
@@ -238,23 +256,16 @@ class PoolConfig(_Section, frozen=True):
 
     @property
     def storage_nodes(self) -> tuple[StorageNode, ...]:
-        """The storage nodes as the log records them.
-
-        Only a shared host is recorded. On the only host, the nodes keep copies for each other.
-        """
-        nodes = self.storage_processes
-        hosts = [node.host or urlsplit(node.url).hostname or "" for node in nodes]
-        node_counts = Counter(hosts)
-        return tuple(
+        """The storage nodes as the log records them."""
+        tables = self.storage_processes
+        nodes = [
             StorageNode(
-                node.name,
-                node.url,
-                node.token_version,
-                host if 1 < node_counts[host] < len(nodes) else msgspec.UNSET,
-                node.site or msgspec.UNSET,
+                table.name, table.url, table.token_version, site=table.site or msgspec.UNSET
             )
-            for node, host in zip(nodes, hosts, strict=True)
-        )
+            for table in tables
+        ]
+        hosts = [table.host or urlsplit(table.url).hostname or "" for table in tables]
+        return record_shared_hosts(nodes, hosts)
 
     def get_storage_config(self, name: str) -> StorageConfig:
         """Return the storage node `name`, even a removed one, or one of its further processes."""

@@ -20,6 +20,7 @@ from hearthline.pool.config import (
     read_config,
     write_config,
 )
+from hearthline.pool.coordinator_list import CoordinatorList
 from hearthline.pool.files import write_atomically
 from hearthline.pool.toml_file import build_table, convert_table, read_table
 from hearthline.protocol.errors import HearthlineError
@@ -27,6 +28,15 @@ from hearthline.protocol.parameters import Parameters
 
 _STANDARD_PORTS = {"http": 80, "https": 443}
 _DEFAULT_COORDINATOR_PORT = 7400
+_JOB_OPTIONS = (
+    *("model", "revision", "data", "rank", "alpha", "target_modules", "chat_template"),
+    *("sequence_length", "batch_sequence_count"),
+)
+_NODE_SETTINGS = {
+    *PoolConfig.__struct_fields__,
+    *CoordinatorConfig.__struct_fields__,
+    *StorageConfig.__struct_fields__,
+}
 
 
 def _split_url(url: str) -> tuple[str, int]:
@@ -79,9 +89,26 @@ def locate_parameter(name: str) -> list[str]:
     return [*table_names, *path]
 
 
+def _check_is_parameter(name: str) -> None:
+    """Raise if `name` is a setting that exists, but is no parameter."""
+    parts = name.removeprefix("parameters.").replace("-", "_").split(".")
+    if parts[-1] in _JOB_OPTIONS:
+        raise HearthlineError(
+            f"{parts[-1]} is immutable within a job; choose it with "
+            f"--{parts[-1].replace('_', '-')} of `hearthline init` or `hearthline pool start-job`"
+        )
+    if parts[0] in ("pool_id", "pool_key", "secret"):
+        raise HearthlineError(f"{parts[0]} is immutable; only a new pool has another")
+    if parts[0] in _NODE_SETTINGS:
+        raise HearthlineError(
+            f"{name} is no parameter; edit it in pool.toml, and restart the nodes"
+        )
+
+
 def _assign_values(parameters: MutableMapping[str, Any], assignments: Iterable[str]) -> None:
     for assignment in assignments:
         name, separator, text = map(str.strip, assignment.partition("="))
+        _check_is_parameter(name)
         *table_names, field_name = locate_parameter(name)
         if not separator or table_names not in ([], ["scoring"], ["training"]):
             raise HearthlineError(
@@ -175,7 +202,25 @@ def _append_node(path: Path, document: Any, node: CoordinatorConfig | StorageCon
         tables.append(build_table(node).add(tomlkit.nl()))
 
 
-def read_config_with_node(path: Path, node: StorageConfig) -> PoolConfig:
+def write_coordinators(path: Path, coordinators: CoordinatorList) -> None:
+    """Put `coordinators` into pool.toml at `path`, unless its list is as recent."""
+    config = read_config(path)
+    if coordinators.version <= (config.coordinators_version or 0):
+        return
+    with _edit_document(path) as document:
+        tables = document["coordinators"]
+        tables.extend(
+            build_table(node).add(tomlkit.nl())
+            for node in coordinators.nodes
+            if node not in config.coordinators
+        )
+        for index, node in reversed(list(enumerate(config.coordinators))):
+            if node not in coordinators.nodes:
+                del tables[index]
+        document["coordinators_version"] = coordinators.version
+
+
+def read_config_with_node(path: Path, node: CoordinatorConfig | StorageConfig) -> PoolConfig:
     """Return the configuration that `add_node` would write."""
     _append_node(path, document := _read_document(path), node)
     return _convert_document(path, document)

@@ -27,6 +27,7 @@ DATA_LOCK_FILE = "data.lock"
 CONFIG_LOCK_FILE = "config.lock"
 NODES_DIRECTORY = "nodes"
 TOKENS_DIRECTORY = "tokens"
+UNSTARTED_FILE = "unstarted"  # from `init` until a coordinator first reads pool.toml
 
 
 def read_secret(path: Path) -> bytes:
@@ -100,13 +101,17 @@ class PoolDirectory:
         node = self.config.get_storage_config(name)
         if not (self.path / SECRET_FILE).exists():
             raise HearthlineError(
-                f"{path} does not exist; write it with `hearthline pool storage-files`"
+                f"{path} does not exist; start the node with --join and a `pool join-token`"
             )
         return derive_storage_token(self.secret, name, node.token_version)
 
     def get_node_directory(self, name: str) -> Path:
         """Return the default data directory of node `name`. It may not exist yet."""
         return self.path / NODES_DIRECTORY / name
+
+    def get_joined_marker(self, name: str) -> Path:
+        """Return the file that keeps `up` from starting node `name`, which runs elsewhere."""
+        return self.path / "joined" / name
 
     def list_node_names(self, prefix: str) -> list[str]:
         """Return the names `prefix`-N of the node directories that hold a key, ordered by N."""

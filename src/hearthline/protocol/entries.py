@@ -1,7 +1,7 @@
 """Log entries. The operator's node that receives a signed message verifies it first."""
 
 from collections.abc import Sequence
-from typing import Annotated
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -24,6 +24,7 @@ MAX_REASON_LENGTH = 500
 _VETTED_KEYS_PER_ENTRY = 5000
 
 Interval = tuple[Count, Count]  # the first and the last pool time
+NodeRole = Literal["coordinator", "storage"]
 
 
 class ReservationEntry(LogEntry, frozen=True):
@@ -150,6 +151,40 @@ class SetStorageNodes(LogEntry, frozen=True):
     nodes: tuple[StorageNode, ...]
     is_initial: bool = False  # ignored when the pool already has storage nodes
     previous: tuple[StorageNode, ...] | msgspec.UnsetType = msgspec.UNSET  # as in `SetParameters`
+
+
+class SetCoordinators(LogEntry, frozen=True):
+    """Replace the list of coordinators. Refused unless `version` exceeds the logged one."""
+
+    version: Count
+    coordinators_json: str  # their tables in pool.toml
+
+
+class JoinGrant(msgspec.Struct, frozen=True):
+    """Lets the holder of the private key of `token_key` run node `name` from one directory."""
+
+    name: str
+    role: NodeRole
+    token_key: PublicKey
+    expiry_unix_s: Count
+    config: bytes  # the operator's `PoolConfig` with that node, as compressed MessagePack
+    recipient_key: PublicKey | None = None  # of the directory that has redeemed it
+
+
+class SetJoinGrant(LogEntry, frozen=True):
+    """Replace or revoke the grant of node `name`, and drop those that expired by `unix_time_s`."""
+
+    name: str
+    grant: JoinGrant | None
+    unix_time_s: Count
+
+
+class RedeemJoinGrant(LogEntry, frozen=True):
+    """Bind a grant to `recipient_key`, and apply the `change` that lists a new node, or neither."""
+
+    token_key: PublicKey
+    recipient_key: PublicKey
+    change: SetCoordinators | SetStorageNodes | None
 
 
 class RegisterValidator(LogEntry, frozen=True):
@@ -291,7 +326,10 @@ OperatorEntry = (
 )
 ClientEntry = ReservationEntry | CommitEntry | ReportEntry | PayoutAddressEntry | LeaveEntry
 LivenessEntry = StorageStopped | ValidatorsOffline | AwaitValidators
-Entry = ClientEntry | StorageEntry | SchedulerEntry | OperatorEntry | LivenessEntry
+MembershipEntry = SetCoordinators | SetJoinGrant | RedeemJoinGrant
+Entry = (
+    ClientEntry | StorageEntry | SchedulerEntry | OperatorEntry | LivenessEntry | MembershipEntry
+)
 
 
 class Batch(msgspec.Struct, frozen=True):

@@ -23,6 +23,7 @@ from hearthline.protocol.genesis import (
     count_training_sequences,
 )
 from hearthline.protocol.ledger.vesting import VestingLedger
+from hearthline.protocol.membership import Membership
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import JobProgress, Stake
 from hearthline.protocol.rounds.established import EstablishedWorkers
@@ -70,6 +71,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     deposit_keys: dict[str, PublicKey] = {}  # by deposit ID
     storage_nodes: tuple[StorageNode, ...] = ()
     storage_version: int = 0
+    membership: Membership = msgspec.field(default_factory=Membership)
     storage_health: StorageHealth = msgspec.field(default_factory=StorageHealth)
     slow_links: SlowLinks = msgspec.field(default_factory=SlowLinks)
     data: tuple[DataSegment, ...]
@@ -260,7 +262,9 @@ class PoolState(msgspec.Struct, kw_only=True):
         self.stakes[key] = replace(stake, amount=stake.amount - amount, is_ejected=True)
         return amount
 
-    def process_operator_entry(self, entry: entries.OperatorEntry) -> Refusal | None:
+    def process_operator_entry(
+        self, entry: entries.OperatorEntry | entries.MembershipEntry
+    ) -> Refusal | None:
         """Apply one of the operator's entries to the state that outlasts a round."""
         match entry:
             case entries.SetParameters():
@@ -269,6 +273,12 @@ class PoolState(msgspec.Struct, kw_only=True):
                 return self._set_paused(entry.is_paused)
             case entries.SetStorageNodes():
                 return self._set_storage_nodes(entry)
+            case entries.SetCoordinators():
+                return self.membership.set_coordinators(entry)
+            case entries.SetJoinGrant():
+                self.membership.set_grant(entry)
+            case entries.RedeemJoinGrant():
+                return self.membership.redeem_grant(entry, self.process_operator_entry)
             case entries.RegisterValidator():
                 return self._register_validator(entry)
             case entries.RetireValidator():
@@ -427,6 +437,7 @@ class PoolState(msgspec.Struct, kw_only=True):
         if entry.previous not in (msgspec.UNSET, self.storage_nodes):
             return _CONCURRENT_CHANGE
         if entry.nodes != self.storage_nodes and not (entry.is_initial and self.storage_nodes):
+            self.membership.revoke_storage_grants(self.storage_nodes, entry.nodes)
             self.storage_nodes = entry.nodes
             self.storage_version += 1
             self.storage_health.set_nodes(entry.nodes)

@@ -14,6 +14,7 @@ from hearthline.coordinator.replication.etcd_log import EtcdLog
 from hearthline.coordinator.replication.etcd_process import LOOPBACK_HOST, EtcdLauncher
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.replication.peers import PeerGroup
+from hearthline.coordinator.replication.roster import Roster
 from hearthline.coordinator.replication.sqlite_log import SqliteLog
 from hearthline.coordinator.replication.supervisor import MemberSupervisor
 from hearthline.coordinator.replication.uplink import UplinkMonitor
@@ -25,15 +26,15 @@ _SQLITE_FILE = "log.sqlite"
 
 
 def open_log(
-    pool: PoolDirectory, name: str, data_directory: Path
+    pool: PoolDirectory, name: str, data_directory: Path, roster: Roster
 ) -> AbstractAsyncContextManager[Log]:
     """Open the log of coordinator `name` in `data_directory`/log, without waiting for a quorum."""
-    return open_configured_log(pool.config, pool.secret, name, data_directory / "log")
+    return open_configured_log(pool.config, pool.secret, name, data_directory / "log", roster)
 
 
 @asynccontextmanager
 async def open_configured_log(
-    config: PoolConfig, secret: bytes, name: str, directory: Path
+    config: PoolConfig, secret: bytes, name: str, directory: Path, roster: Roster | None = None
 ) -> AsyncIterator[Log]:
     """Open the log of coordinator `name` in `directory`."""
     directory = directory.absolute()
@@ -46,7 +47,7 @@ async def open_configured_log(
             "to change between one and several coordinators, back up the pool and restore it"
         )
     if is_replicated:
-        async with _open_etcd_log(config, secret, name, directory) as etcd_log:
+        async with _open_etcd_log(config, secret, name, directory, roster) as etcd_log:
             yield etcd_log
     else:
         with closing(SqliteLog(directory / _SQLITE_FILE, name)) as sqlite_log:
@@ -55,7 +56,7 @@ async def open_configured_log(
 
 @asynccontextmanager
 async def _open_etcd_log(
-    config: PoolConfig, secret: bytes, name: str, directory: Path
+    config: PoolConfig, secret: bytes, name: str, directory: Path, roster: Roster | None = None
 ) -> AsyncIterator[Log]:
     (own,) = (coordinator for coordinator in config.coordinators if coordinator.name == name)
     urls = (own.etcd_client_url, own.etcd_peer_url, own.supervisor_url)
@@ -64,7 +65,7 @@ async def _open_etcd_log(
     launcher = EtcdLauncher(config.etcd, own, credentials)
     context = credentials.create_context(ssl.Purpose.SERVER_AUTH)
     async with aiohttp.ClientSession(connector=aiohttp.TCPConnector(ssl=context)) as session:
-        peers = PeerGroup(session, config.coordinators, own, directory)
+        peers = PeerGroup(session, config.coordinators, own, directory, roster)
         log = EtcdLog(peers.get_client(name), config.etcd.election_ms)
         uplink = UplinkMonitor(peers, context, log.has_slow_request)
         supervisor = MemberSupervisor(

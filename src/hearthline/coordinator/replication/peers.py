@@ -21,8 +21,10 @@ from hearthline.coordinator.replication.etcd_process import (
     get_local_url,
 )
 from hearthline.coordinator.replication.log import LogUnavailableError
+from hearthline.coordinator.replication.roster import Roster
 from hearthline.coordinator.replication.wal import RaftPosition
 from hearthline.pool.config import CoordinatorConfig
+from hearthline.pool.coordinator_list import CoordinatorList
 from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
 from hearthline.service.timing import SHUTDOWN_TIMEOUT_S
@@ -55,6 +57,7 @@ class PeerState(msgspec.Struct):
     creates_cluster: bool = False  # the supervisors that this attempt reserved may start voters
     required_voter_count: int = 0  # during a recovery; the log is closed until there are as many
     has_lagging_probes: bool = False  # its uplink to a quorum is slow; see `uplink.py`
+    logged_list: CoordinatorList | None = None  # its coordinators, if the log has changed them
     format_version: Literal[3] = 3
 
 
@@ -67,6 +70,7 @@ class PeerGroup:
         coordinators: Sequence[CoordinatorConfig],
         own: CoordinatorConfig,
         directory: Path,
+        roster: Roster | None = None,
     ) -> None:
         self.session = session
         self.coordinators = {coordinator.name: coordinator for coordinator in coordinators}
@@ -76,6 +80,22 @@ class PeerGroup:
         self._term_path = directory / "reserved-term"
         with suppress(FileNotFoundError, ValueError):  # as on an empty disk
             self.state.reserved_term = int(self._term_path.read_text())
+        self._roster = roster
+        self._known_coordinators = self.coordinators  # a pending request may name a removed one
+        if roster is not None:
+            roster.add_listener(self._set_coordinators)
+
+    def _set_coordinators(self, nodes: Sequence[CoordinatorConfig]) -> None:
+        """Like a restart with another pool.toml, which is safe in any order."""
+        assert self._roster is not None
+        self.coordinators = {node.name: node for node in nodes}
+        self._known_coordinators = self._known_coordinators | self.coordinators
+        self.state.peer_urls = {node.name: node.etcd_peer_url for node in nodes}
+        self.state.logged_list = self._roster.current if self._roster.current.version else None
+
+    def get_coordinator(self, name: str) -> CoordinatorConfig:
+        """Return the addresses of `name`, which is or was listed."""
+        return self._known_coordinators[name]
 
     def reset_state(self) -> None:
         """Start a new attempt. No etcd member of this supervisor may be running."""
@@ -84,6 +104,7 @@ class PeerGroup:
             cluster_id=self.state.cluster_id,
             has_lagging_probes=self.state.has_lagging_probes,
             reserved_term=self.state.reserved_term,
+            logged_list=self.state.logged_list,
         )
 
     def reserve_term(self, term: int) -> None:
@@ -94,7 +115,7 @@ class PeerGroup:
 
     def get_client(self, name: str) -> EtcdClient:
         """Return a client of the etcd member of coordinator `name`."""
-        url = self.coordinators[name].etcd_client_url
+        url = self.get_coordinator(name).etcd_client_url
         return EtcdClient(self.session, self._own_client_url if name == self.own.name else url)
 
     def get_member_name(self, member: Member) -> str:
@@ -127,9 +148,12 @@ class PeerGroup:
                     self.session, url, reserve_for, PeerState, NODE_TIMEOUT_S
                 )
 
-        peers = [peer for peer in self.coordinators.values() if peer != self.own]
+        peers = [peer for peer in self.coordinators.values() if peer.name != self.own.name]
         await asyncio.gather(*map(fetch_state, peers))
-        return states
+        for state in states.values():
+            if self._roster is not None and state.logged_list is not None:
+                self._roster.offer_list(state.logged_list)
+        return {name: state for name, state in states.items() if name in self.coordinators}
 
     @asynccontextmanager
     async def serve_state(self, context: ssl.SSLContext) -> AsyncIterator[None]:

@@ -38,7 +38,7 @@ async def replace_unresolvable_urls(
     placeholders: dict[str, str] = {}
 
     async def list_members(request: web.Request) -> web.Response:
-        members_url = f"{peers.coordinators[contact_name].etcd_peer_url}/members"
+        members_url = f"{peers.get_coordinator(contact_name).etcd_peer_url}/members"
         with suppress(aiohttp.ClientError, OSError):
             async with (
                 asyncio.timeout(ETCD_TIMEOUT_S),

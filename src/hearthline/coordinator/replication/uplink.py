@@ -91,10 +91,16 @@ class UplinkMonitor:
         self._context = context
         self._is_log_slow = is_log_slow
         self._least_waits_s: dict[str, float] = {}  # by peer; the cost of its distance
-        self._names = peers.coordinators.keys() - {peers.own.name}
-        self._quorum_size = len(peers.coordinators) // 2 + 1
         self._answer_times_s = dict.fromkeys(self._names, time.monotonic())  # with a running member
         self._lagging_names: set[str] = set()  # by their latest answers
+
+    @property
+    def _names(self) -> set[str]:
+        return self._peers.coordinators.keys() - {self._peers.own.name}
+
+    @property
+    def _quorum_size(self) -> int:
+        return len(self._peers.coordinators) // 2 + 1
 
     @property
     def is_slow(self) -> bool:
@@ -157,7 +163,7 @@ class UplinkMonitor:
         return 1 + lags.count(False) < self._quorum_size
 
     async def _is_peer_lagging(self, name: str, max_lag_s: float) -> bool:
-        url = self._peers.coordinators[name].supervisor_url.rstrip("/") + UPLINK_PROBE_PATH
+        url = self._peers.get_coordinator(name).supervisor_url.rstrip("/") + UPLINK_PROBE_PATH
         least_s = self._least_waits_s.get(name)
         max_wait_s = timing.UPLINK_LAG_S if least_s is None else least_s + max_lag_s
         wait_s = await measure_upload_s(url, self._context, max_wait_s)
