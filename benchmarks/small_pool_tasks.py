@@ -1,6 +1,8 @@
 """Two generated chat tasks with exact answers. A model wrote their phrases and labels."""
 
+import json
 import random
+from pathlib import Path
 
 ROUTES = {
     "finch": (
@@ -87,3 +89,9 @@ def generate_chats(task, count, seed):
         [{"role": role, "content": text} for role, text in zip(roles, row, strict=True)]
         for row in rows
     ]
+
+
+if __name__ == "__main__":  # writes the tutorial's files
+    lines = [json.dumps({"messages": chat}) + "\n" for chat in generate_chats("tickets", 4050, 0)]
+    Path("chats.jsonl").write_text("".join(lines[50:]))
+    Path("test.jsonl").write_text("".join(lines[:50]))
