@@ -69,14 +69,13 @@ class Replay:
             if machine.time_ms >= self.timeline_ms["opened"]:
                 self._phase = get_phase(machine.time_ms, self.timeline_ms)
             batch = self.run_step("decode", decoder.decode, data)
-            version = machine.status_version
             name = "final batch" if data is self.batches[-1] else "apply"
             self.record = self.run_step(name, machine.apply_batch, batch).record
             if self._phase is None:
                 continue
             status = self.run_step("status", machine.get_status)
             self.run_step("schedule", scheduler.plan_entries, machine)
-            if status.version != version and (status.phase is Phase.MERGE or status.mean):
+            if status.phase is Phase.MERGE:
                 self.run_step("prepare finality", list, machine.prepare_finality())
             for entry in batch.entries:
                 self.counts[type(entry).__name__, self._phase] += 1

@@ -8,7 +8,6 @@ from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.timing import (
     FINALIZING_BATCH_INTERVAL_S,
     MAINTENANCE_INTERVAL_S,
-    MAX_BATCH_INTERVAL_S,
 )
 from hearthline.protocol.records import Phase
 
@@ -44,11 +43,7 @@ async def schedule_collections(replica: Replica) -> None:
 async def prepare_finality(replica: Replica) -> None:
     """Settle a scored round while validators sum it and measure the step, until cancelled."""
     while True:
-        status = replica.get_status()
-        if status.phase is Phase.MERGE or status.mean is not None:
-            await asyncio.sleep(MAX_BATCH_INTERVAL_S)  # the new tasks are sent first
-            for _ in replica.machine.prepare_finality():
-                is_voting = replica.get_status().mean is not None  # so few answers are due
-                await asyncio.sleep(0 if is_voting else FINALIZING_BATCH_INTERVAL_S)
-        if replica.machine.status_version == status.version:
-            await replica.waiters.wait_for_topic("status")
+        is_merging = replica.get_status().phase is Phase.MERGE
+        await replica.waiters.wait_for_topic("applied" if is_merging else "status")
+        for index, _ in enumerate(replica.machine.prepare_finality()):
+            await asyncio.sleep(0 if index else FINALIZING_BATCH_INTERVAL_S)  # new tasks go first

@@ -36,16 +36,15 @@ class RefundHistory:
         is_budget_exact: bool,
     ) -> Iterator[str]:
         """Apply a round that was not abandoned. `tranches` and `claims` include its audits."""
-
-        def build_target(index: int) -> AuditTarget:
-            return AuditTarget(0, Shard(body.updates[index].commit.key, "", 0), b"")
-
+        targets = [AuditTarget(0, Shard(item.commit.key, "", 0), b"") for item in body.updates]
         awards = [
-            Award(build_target(index), update.reward, rewards.get_shortfall(index))
-            for index, update in enumerate(body.updates)
+            Award(target, update.reward, shortfall)
+            for target, update, shortfall in zip(
+                targets, body.updates, rewards.shortfalls, strict=True
+            )
             if update.reward and body.opening.procedure.mode != "open"
         ]
-        shares = rewards.build_shares(build_target)
+        shares = rewards.build_shares(targets)
         if (ledger := self.ledger) is not None:
             _add_updates(ledger, body, awards, shares)
             yield from _check_periods(ledger, body, tranches, claims)

@@ -75,6 +75,7 @@ class StateMachine:
         self._genesis = genesis
         self._secret = secret
         self._finality_cache = FinalityCache()
+        self._prepared_version: int | None = None  # of the status
         self._final_round: Round | None = None  # freeing it at finality would take 50 ms
         self._round: Round | None = None
         self._final_tree_view: TreeView | None = None
@@ -154,13 +155,17 @@ class StateMachine:
     def prepare_finality(self) -> Iterator[None]:
         """Do a part of the open round's finalization in advance, one short slice per iteration.
 
-        It changes no state, and batches may be applied between two slices.
+        It changes no state, and batches may be applied between two slices. Call it after every
+        batch: it works at most once per status, as soon as the scores are unlikely to change.
         """
-        if (round_ := self._round) and (attempt := round_.committees.attempt):
-            for _ in self._finality_cache.prepare_workers(round_, attempt.updates):
+        round_, version = self._round, self.status_version
+        attempt = round_.committees.attempt if round_ else None
+        if round_ and attempt and attempt.are_scores_settled and version != self._prepared_version:
+            for _ in self._finality_cache.prepare_workers(round_):
                 yield  # with `yield from`, closing this iterator would close the cache's too
             if round_ is self._round and round_.committees.mean is not None:
                 round_.committees.build_results()
+            self._prepared_version = version
 
     def check_message(
         self, message: Signed[Any], arrival_ms: int | msgspec.UnsetType = msgspec.UNSET

@@ -67,12 +67,18 @@ class Attempt:
         return is_locked and bool(self.scores.waiting_ms)
 
     @property
-    def is_complete(self) -> bool:
-        """Whether no dispute is open, and the step losses are known or no update has weight."""
-        if self._scored_ms is None or not (self.step_losses or not self.merge.total_weight):
+    def are_scores_settled(self) -> bool:
+        """Whether the round is scored, and waits for no repeated row check."""
+        if self._scored_ms is None:
             return False
         has_waited = self.context.registry.clock_ms >= self._scored_ms + REPEAT_WAIT_MS
-        return (has_waited or not self.scores.has_open_repeats) and self.waves.disputes.is_idle
+        return has_waited or not self.scores.has_open_repeats
+
+    @property
+    def is_complete(self) -> bool:
+        """Whether no dispute is open, and the step losses are known or no update has weight."""
+        has_step = bool(self.step_losses or not self.merge.total_weight)
+        return has_step and self.are_scores_settled and self.waves.disputes.is_idle
 
     def list_sums(self) -> list[Sum]:
         """Return every sum so far."""

@@ -43,7 +43,6 @@ from hearthline.protocol.committees.records import (
 from hearthline.protocol.committees.registry import TaskRegistry
 from hearthline.protocol.committees.replays import RoundReplays
 from hearthline.protocol.committees.samples import Sample
-from hearthline.protocol.committees.scores import ScoredUpdate
 from hearthline.protocol.committees.tasks import Event
 from hearthline.protocol.crypto import PublicKey, Seed, Signed
 from hearthline.protocol.errors import ErrorCode, Refusal
@@ -55,7 +54,7 @@ from hearthline.protocol.scoring.measurements import ExcessLimits
 from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.shards import Shard
 
-__all__ = ["ClosedCommits", "CommitteeResults", "Committees", "RevealedUpdate", "ScoredUpdate"]
+__all__ = ["ClosedCommits", "CommitteeResults", "Committees", "RevealedUpdate"]
 
 RETRY_TIMEOUT_COUNT = 10  # task timeouts between a mass suspension and the next attempt
 
@@ -73,7 +72,6 @@ class ClosedCommits(NamedTuple):
 class CommitteeResults(NamedTuple):
     """What the committees contribute to a final round."""
 
-    updates: dict[int, ScoredUpdate]
     validators: list[ValidatorResult]
     disputes: list[DisputeRecord]
     audits: list[AuditResult]
@@ -325,7 +323,6 @@ class Committees:
         audits, unfinished_audits = self._audits.list_requested_results()
         evaluation = attempt.evaluation.result if attempt else None
         return CommitteeResults(
-            updates=attempt.updates if attempt else {},
             validators=self._build_validator_results(evidence),
             disputes=attempt.waves.disputes.build_records(has_parties=True) if attempt else [],
             audits=audits + self.replays.list_audit_results(),

@@ -43,6 +43,7 @@ class Scores:
     ) -> None:
         self.merge = RangeMerge(assigner)
         self.updates: dict[int, ScoredUpdate] = {}
+        self.version = 0  # grows when `updates` changes
         self.waiting_ms: dict[Leaf, int] = {}  # since when each locked leaf awaits its weights
         self.divergence_votes = DivergenceVotes(context)
         self.excess_limits: ExcessLimits | None = None
@@ -53,6 +54,7 @@ class Scores:
         self._assigner = assigner
         self._is_certified = replays.fallback_reason is None  # as `updates` and `merge` assume
         self._is_after_deadline = False
+        self._credits: dict[int, tuple[object, Credit]] = {}  # the latest, after their inputs
         self._scored_leaves: list[Leaf] = []
         self._accused_leaves: dict[int, tuple[Leaf, FailedRowChecks]] = {}  # that are scored
         self._penalized = frozenset[int]()  # when those were last scored
@@ -136,7 +138,7 @@ class Scores:
     def _update_excess_limits(self, leaf: Leaf) -> bool:
         """Apply the reference updates of the scored `leaf`; return if a fixed weight changes."""
         registry, rules = self._context.registry, self._context.rules
-        for update in leaf.updates:
+        for update in leaf.updates if rules.is_training_open else ():
             scored = self.updates[update.update_index]
             if update.standing is Standing.REFERENCE and not scored.has_false_row:
                 assert scored.measurement is not None
@@ -154,7 +156,7 @@ class Scores:
 
     def _score_leaf(self, leaf: Leaf) -> None:
         rows = leaf.failed_checks.list_accused_rows() if leaf.failed_checks else {}
-        scorers = tuple(leaf.counted)
+        scorers, self.version = tuple(leaf.counted), self.version + 1
         for item in leaf.results:
             self.updates[item.update.update_index] = self._score_update(item, rows, scorers)
 
@@ -162,12 +164,10 @@ class Scores:
         rows = checks.list_accused_rows()
         for item in map(leaf.results.__getitem__, checks.row_indexes):
             scored = self.updates[index := item.update.update_index]
-            is_false = rows.get(index)
-            if (scored.has_false_row, scored.has_accused_row) != (
-                bool(is_false),
-                is_false is False,
-            ):
+            flags = (scored.has_false_row, scored.has_accused_row)
+            if flags != (rows.get(index) is True, rows.get(index) is False):
                 self.updates[index] = self._score_update(item, rows, scored.scorers)
+                self.version += 1
 
     def _score_update(
         self, item: MeasuredUpdate, accused_rows: Mapping[int, bool], scorers: tuple[int, ...]
@@ -175,17 +175,21 @@ class Scores:
         update = item.update
         verdict, is_false = self._replays.get_verdict(update), accused_rows.get(update.update_index)
         has_false_row, has_accused_row = is_false is True, is_false is False
-        result = compute_credit(
-            self._context.rules,
-            item.measurement,
-            update.shard.sequence_count,
-            has_false_row=has_false_row,
-            standing=update.standing,
-            verdict=verdict,
-            is_certified=self._is_certified,
-            has_accused_row=has_accused_row,
-            excess_limits=self.excess_limits,
-        )
+        inputs = (item.measurement, is_false, verdict, self._is_certified, self.excess_limits)
+        known_inputs, result = self._credits.get(update.update_index, (None, None))
+        if result is None or inputs != known_inputs:  # most estimates are right
+            result = compute_credit(
+                self._context.rules,
+                item.measurement,
+                update.shard.sequence_count,
+                has_false_row=has_false_row,
+                standing=update.standing,
+                verdict=verdict,
+                is_certified=self._is_certified,
+                has_accused_row=has_accused_row,
+                excess_limits=self.excess_limits,
+            )
+            self._credits[update.update_index] = (inputs, result)
         return ScoredUpdate(
             result, item.measurement, has_false_row, scorers, verdict, has_accused_row
         )

@@ -20,9 +20,10 @@ def select_separate_keys(
     opening: RoundOpening, updates: Iterable[UpdateResult], account_count: int
 ) -> set[PublicKey]:
     """Return the keys of `updates` that get separate accounts beside `account_count` others."""
-    keys = {update.commit.key for update in updates if update.reward}
-    has_room = account_count + len(keys) <= MAX_AUDIT_BACKLOG_ROUNDS * count_first_audits(opening)
-    return keys if has_room else set()
+    paid_updates = [update for update in updates if update.reward]
+    max_count = MAX_AUDIT_BACKLOG_ROUNDS * count_first_audits(opening)
+    has_room = account_count + len(paid_updates) <= max_count
+    return {update.commit.key for update in paid_updates} if has_room else set()
 
 
 def describe_backlog(opening: RoundOpening, departed_count: int) -> str | None:

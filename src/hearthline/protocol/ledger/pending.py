@@ -1,12 +1,12 @@
 """Accounts of amounts that await an audit, and their identifiers."""
 
-from collections.abc import Iterable, Iterator
+from collections.abc import Iterator, Mapping
+from math import inf
 
 import msgspec
 
 from hearthline.protocol.committees.records import AuditProgress, AuditTarget, SampleDispute
 from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.ledger.refunds import AuditPredicate
 from hearthline.protocol.ledger.tranches import Tranche
 
 # KEY for a key's shared account, and KEY/ROUND for a separate one. A claim's ends in /deferred.
@@ -71,14 +71,33 @@ def build_claim_id(account_id: AccountId) -> AccountId:
     return f"{account_id}/deferred"
 
 
-def build_audit_predicate(accounts: Iterable[tuple[AccountId, PendingAccount]]) -> AuditPredicate:
-    """Return whether a key has an unaudited amount in `accounts`, from a given round or earlier."""
-    first_rounds: dict[PublicKey, int] = {}
-    for account_id, account in accounts:
-        if tranche := account.in_audit or account.unaudited:
-            key, number = get_key(account_id), tranche.first_round
-            first_rounds[key] = min(number, first_rounds.get(key, number))
-    return lambda key, last_round: key in first_rounds and first_rounds[key] <= last_round
+class AccountIndex:
+    """Finds a key's accounts among those that exist now. Only the shared ones have its name."""
+
+    def __init__(self, accounts: Mapping[AccountId, PendingAccount]) -> None:
+        self._accounts = accounts
+        self._other_ids: dict[PublicKey, list[AccountId]] = {}
+        for account_id in [item for item in accounts if "/" in item]:
+            self._other_ids.setdefault(get_key(account_id), []).append(account_id)
+
+    def __contains__(self, key: PublicKey) -> bool:
+        return key in self._accounts or key in self._other_ids
+
+    def list_ids(self, key: PublicKey) -> list[AccountId]:
+        """Return the IDs of the accounts of `key`."""
+        return [key] * (key in self._accounts) + self._other_ids.get(key, [])
+
+    def awaits_audit(self, key: PublicKey, last_round: int, max_stall_count: float = inf) -> bool:
+        """Return whether `key` has an unaudited amount from `last_round` or an earlier one."""
+        for account in map(self._accounts.__getitem__, self.list_ids(key)):
+            tranche = account.in_audit or account.unaudited
+            if (
+                tranche
+                and tranche.first_round <= last_round
+                and account.stall_count <= max_stall_count
+            ):
+                return True
+        return False
 
 
 def get_key(account_id: AccountId) -> PublicKey:

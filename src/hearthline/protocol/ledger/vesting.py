@@ -14,6 +14,7 @@ draws from a claim in the same way, and a pass releases it.
 
 from collections import Counter
 from collections.abc import Iterator, Mapping, Sequence, Set
+from functools import partial
 
 import msgspec
 
@@ -30,8 +31,8 @@ from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.ledger.claim_periods import RoundShares
 from hearthline.protocol.ledger.pending import (
     AccountId,
+    AccountIndex,
     PendingAccount,
-    build_audit_predicate,
     build_claim_id,
     build_separate_id,
     get_key,
@@ -180,14 +181,13 @@ class VestingLedger(msgspec.Struct):
             if audit.is_passed and audit.target.round_number == round_number
         }
         self.pending_amount += sum(award.amount for award in awards)
-        transfers = []
-        for award, draws in _attach_draws(awards, sample_seed):
-            if award.target.shard.worker in replayed_keys:
+        transfers, keys = [], [award.target.shard.worker for award in awards]
+        for key, (award, draws) in zip(keys, _attach_draws(awards, sample_seed), strict=True):
+            if key in replayed_keys:
                 transfers.append(_build_vesting(award.target, award.amount))
-            elif award.target.shard.worker in separate_keys:
-                self._add_award(build_separate_id(award.target), round_number, award, draws, 1)
             else:
-                self._add_award(award.target.shard.worker, round_number, award, draws, 1)
+                account_id = build_separate_id(award.target) if key in separate_keys else key
+                self._add_award(account_id, round_number, award, draws, 1)
         claim_draws = draw_integers(sample_seed, len(awards), DRAW_LIMIT, "claims").tolist()
         self.refunds.add_claims(round_number, awards, claim_draws)
         self._add_deferrals(round_number, sample_seed, deferrals)
@@ -213,7 +213,8 @@ class VestingLedger(msgspec.Struct):
                     amount = self._vest_audited(account_id, round_number)
                     transfers.append(_build_vesting(target, amount))
         if self.failed_keys or failed_keys:
-            keys = set(map(get_key, self.accounts | self.claims)).intersection(self.failed_keys)
+            accounts, claims = AccountIndex(self.accounts), AccountIndex(self.claims)
+            keys = {key for key in self.failed_keys if key in accounts or key in claims}
             keys.difference_update(audit.target.shard.worker for audit in audits)
             self.failed_keys = sorted(keys | failed_keys)
         self.pending_amount += sum(t.released - t.vested - t.forfeited for t in transfers)
@@ -283,14 +284,14 @@ class VestingLedger(msgspec.Struct):
 
     def count_departed_accounts(self, active_keys: Set[PublicKey]) -> int:
         """Return the number of accounts that belong to none of `active_keys`."""
-        return sum(get_key(account_id) not in active_keys for account_id in self.accounts)
+        return sum(get_key(item) not in active_keys for item in self.accounts.keys() - active_keys)
 
     def build_refund_inputs(self, remaining_budget: int | None) -> RefundInputs:
         """Return the inputs of the refunds that are due, within `remaining_budget` if any."""
         if not (self.refunds.periods or self.refunds.claim_periods):
             return RefundInputs()
-        accounts = (item for item in self.accounts.items() if item[1].stall_count <= 1)
-        has_claim, awaits_audit = map(build_audit_predicate, (self.claims.items(), accounts))
+        has_claim = AccountIndex(self.claims).awaits_audit
+        awaits_audit = partial(AccountIndex(self.accounts).awaits_audit, max_stall_count=1)
         return self.refunds.build_inputs(has_claim, awaits_audit, remaining_budget)
 
     def issue_refunds(
@@ -365,11 +366,12 @@ class VestingLedger(msgspec.Struct):
 
     def _remove_accounts(self, keys: Set[PublicKey]) -> Counter[PublicKey]:
         """Remove every account and claim of `keys`, and return each key's pending amount."""
-        for claim_id in [item for item in self.claims if get_key(item) in keys]:
-            self.deferred_amount -= self.claims.pop(claim_id).amount
         amounts: Counter[PublicKey] = Counter()
-        for account_id in [item for item in self.accounts if get_key(item) in keys]:
-            amounts[get_key(account_id)] += self.accounts.pop(account_id).amount
+        if keys:
+            accounts, claims = AccountIndex(self.accounts), AccountIndex(self.claims)
+            for key in keys:
+                self.deferred_amount -= sum(self.claims.pop(i).amount for i in claims.list_ids(key))
+                amounts[key] = sum(self.accounts.pop(i).amount for i in accounts.list_ids(key))
         return amounts
 
     def _add_award(
@@ -417,12 +419,14 @@ def _add_to_account(
     target, amount = award.target, award.amount
     if (tranche := account.unaudited) is None:
         tranche = account.unaudited = Tranche(0, round_number, 0, [target] * SAMPLE_COUNT)
-    tranche.add_part(target, amount, draws[SAMPLE_COUNT])
-    tranche.amount += amount
+    first_draw, second_draw, part_draw = draws
+    tranche.add_part(target, amount, part_draw)
+    tranche.amount = total = tranche.amount + amount
     tranche.award_count += award_count
-    for index, draw in enumerate(draws[:SAMPLE_COUNT]):
-        if amount and draw % tranche.amount < amount:
-            tranche.samples[index] = target
+    if amount and first_draw % total < amount:
+        tranche.samples[0] = target
+    if amount and second_draw % total < amount:
+        tranche.samples[1] = target
 
 
 def _attach_draws(

@@ -3,11 +3,14 @@
 from collections import Counter
 from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
+from itertools import compress, repeat
+from typing import Any
 
 from msgspec.structs import replace
 
-from hearthline.protocol.committees.committees import CommitteeResults, ScoredUpdate
+from hearthline.protocol.committees.committees import CommitteeResults
 from hearthline.protocol.committees.records import AuditTarget, Evidence, ValidatorResult
+from hearthline.protocol.committees.scores import ScoredUpdate
 from hearthline.protocol.crypto import (
     Digest,
     PublicKey,
@@ -16,6 +19,7 @@ from hearthline.protocol.crypto import (
     derive_signing_key,
     sign_message,
 )
+from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.ledger.backlog import describe_backlog, select_separate_keys
 from hearthline.protocol.ledger.claim_periods import RoundShares
 from hearthline.protocol.ledger.refunds import Award, RefundInputs
@@ -68,22 +72,22 @@ class FinalityCache:
         self._settlement: _WorkerSettlement
         self._slices: Iterator[None] = iter(())
 
-    def prepare_workers(self, round_: Round, scores: Mapping[int, ScoredUpdate]) -> Iterator[None]:
+    def prepare_workers(self, round_: Round) -> Iterator[None]:
         """Return an iterator that runs the remaining slices of `settle_workers`."""
+        attempt = round_.committees.attempt if round_.abandon_reason is None else None
+        version = attempt and (round_.committees.attempt_index, attempt.scores.version)
         reveal_count = len(round_.submissions.reveals)
-        state = (round_.number, round_.abandon_reason, reveal_count, round_.disclosed_batches)
-        if self._inputs != (state, scores):
-            scores, body = dict(scores), _build_empty_body(round_)
-            self._inputs = (state, scores)
+        inputs = (round_.number, round_.abandon_reason, round_.phase, reveal_count, version)
+        if self._inputs != inputs:
+            self._inputs, body = inputs, _build_empty_body(round_)
             self._settlement = _WorkerSettlement(body, BodyHasher(body))
+            scores = attempt.updates if attempt else {}
             self._slices = _settle_workers(self._settlement, round_, scores)
         return self._slices
 
-    def settle_workers(
-        self, round_: Round, scores: Mapping[int, ScoredUpdate]
-    ) -> _WorkerSettlement:
-        """Return the workers' results for `scores`."""
-        list(self.prepare_workers(round_, scores))
+    def settle_workers(self, round_: Round) -> _WorkerSettlement:
+        """Return the workers' results."""
+        list(self.prepare_workers(round_))
         return self._settlement
 
 
@@ -99,7 +103,7 @@ def finalize_round(
     results = round_.committees.build_results()
     if round_.abandon_reason is not None:
         results = _discard_outcomes(results)
-    workers = cache.settle_workers(round_, results.updates)
+    workers = cache.settle_workers(round_)
     sample_seed = derive_round_seed(
         secret, "audit-samples", round_.opening.job_number, round_.number
     )
@@ -126,7 +130,7 @@ def finalize_round(
 def _discard_outcomes(results: CommitteeResults) -> CommitteeResults:
     """Remove whatever moves money: the fault that stopped the round may have falsified it."""
     validators = [replace(item, pay_units=0, is_slashable=False) for item in results.validators]
-    results = results._replace(updates={}, validators=validators, audits=[], unfinished_audits=[])
+    results = results._replace(validators=validators, audits=[], unfinished_audits=[])
     return results._replace(sample_disputes={}, fallback_reason=None, excess_limits=None)
 
 
@@ -151,67 +155,84 @@ def _build_empty_body(round_: Round) -> RoundBody:
 def _settle_workers(
     settlement: _WorkerSettlement, round_: Round, scores: Mapping[int, ScoredUpdate]
 ) -> Iterator[None]:
-    """Fill `settlement`, and yield after each slice of the work."""
-    submissions, body, number = round_.submissions, settlement.body, round_.number
-    commits, shards, reveals = submissions.commits, submissions.shards, submissions.reveals
+    """Fill `settlement`, and yield after each slice of the work.
+
+    The objects of an update are not in the processor's cache. A short loop per column overlaps
+    those misses, and takes half the time of one loop that builds each update.
+    """
+    submissions, body = round_.submissions, settlement.body
     is_abandoned = round_.abandon_reason is not None
     zero_reason = ZeroReason.ROUND_ABANDONED if is_abandoned else ZeroReason.NOT_REVEALED
-    unscored = ScoredUpdate(Credit(zero_reason))
-    outcomes = [scores.get(index, unscored) for index in range(len(commits))]
-    inputs = [
-        PayInput(item.result.credit, shard.sequence_count, standing, item.result.deferral_reason)
-        for shard, standing, item in zip(shards, submissions.standings, outcomes, strict=True)
-    ]
+    unscored, count = ScoredUpdate(Credit(zero_reason)), len(submissions.commits)
     yield
-    rewards = compute_worker_rewards(body.opening, body.challenge.rules, inputs)
-    pending_amounts, deferred_amounts = rewards.pending, rewards.deferred
-    targets = {}
-    for start in range(0, len(commits), _UPDATES_PER_SLICE):
+    outcomes = list(map(scores.get, range(count), repeat(unscored)))
+    results = [outcome.result for outcome in outcomes]
+    inputs = map(
+        PayInput,
+        [result.credit for result in results],
+        [shard.sequence_count for shard in submissions.shards],
+        submissions.standings,
+        [result.deferral_reason for result in results],
+    )
+    yield
+    rewards = compute_worker_rewards(body.opening, body.challenge.rules, list(inputs))
+    pending, deferred, shortfalls = rewards.pending, rewards.deferred, rewards.shortfalls
+    targets: list[AuditTarget] = []
+    for start in range(0, count, _UPDATES_PER_SLICE):
         yield
-        updates = []
-        for index in range(start, min(len(commits), start + _UPDATES_PER_SLICE)):
-            entry, outcome = reveals.get(index), outcomes[index]
-            result, reward, deferred = (
-                outcome.result,
-                pending_amounts[index],
-                deferred_amounts[index],
-            )
-            updates.append(
-                UpdateResult(
-                    commits[index],
-                    entry.message.body if entry else None,
-                    entry.arrival_ms if entry else None,
-                    outcome.measurement,
-                    outcome.has_false_row,
-                    outcome.scorers,
-                    result.zero_reason,
-                    result.credit,
-                    result.weight,
-                    reward,
-                    entry.preview.digest if entry and entry.preview else None,
-                    submissions.standings[index],
-                    index in round_.screened_indexes,
-                    outcome.verdict,
-                    result.no_weight_reason,
-                    reason := result.deferral_reason,
-                    deferred,
-                    outcome.has_accused_row,
-                )
-            )
-            if entry is None:
-                continue
-            target = targets[index] = AuditTarget(number, shards[index], entry.sketch)
-            if reward:
-                settlement.awards.append(Award(target, reward, rewards.get_shortfall(index)))
-            elif deferred or (outcome.verdict and outcome.verdict.is_contradicted):
-                is_suspect = reason is not None and reason.is_failed_test
-                settlement.deferrals.append(Deferral(target, deferred, is_suspect))
+        part = slice(start, start + _UPDATES_PER_SLICE)
+        reveals = list(map(submissions.reveals.get, range(count)[part]))
+        updates = _build_updates(
+            round_, part, reveals, outcomes[part], pending[part], deferred[part]
+        )
         settlement.hasher.add_updates(updates)
         settlement.totals.update(_sum_updates(updates))
         body.updates.extend(updates)
+        sketches = [entry.sketch if entry else b"" for entry in reveals]
+        targets += map(AuditTarget, repeat(round_.number), submissions.shards[part], sketches)
+        awards = map(Award, targets[part], pending[part], shortfalls[part])
+        settlement.awards += compress(awards, pending[part])
+        for target, update in zip(targets[part], updates, strict=True):
+            is_contradicted = update.replay and update.replay.is_contradicted and not update.reward
+            if update.deferred_reward or is_contradicted:
+                is_suspect = bool(update.deferral_reason and update.deferral_reason.is_failed_test)
+                settlement.deferrals.append(Deferral(target, update.deferred_reward, is_suspect))
     yield
-    settlement.shares = rewards.build_shares(targets.__getitem__)
+    settlement.shares = rewards.build_shares(targets)
     settlement.credible_amount = rewards.credible_amount
+
+
+def _build_updates(
+    round_: Round,
+    part: slice,
+    reveals: Sequence[RevealEntry | None],
+    outcomes: Sequence[ScoredUpdate],
+    rewards: Sequence[int],
+    deferred_rewards: Sequence[int],
+) -> list[UpdateResult]:
+    """Return the updates whose indexes are in `part`."""
+    submissions, results = round_.submissions, [outcome.result for outcome in outcomes]
+    columns: dict[str, Iterable[Any]] = {
+        "commit": submissions.commits[part],
+        "reveal": [entry and entry.message.body for entry in reveals],
+        "arrival_ms": [entry and entry.arrival_ms for entry in reveals],
+        "measurement": [outcome.measurement for outcome in outcomes],
+        "has_false_row": [outcome.has_false_row for outcome in outcomes],
+        "scorers": [outcome.scorers for outcome in outcomes],
+        "zero_reason": [result.zero_reason for result in results],
+        "credit": [result.credit for result in results],
+        "weight": [result.weight for result in results],
+        "reward": rewards,
+        "preview_digest": [entry and entry.preview and entry.preview.digest for entry in reveals],
+        "standing": submissions.standings[part],
+        "is_screened": map(round_.screened_indexes.__contains__, range(part.start, part.stop)),
+        "replay": [outcome.verdict for outcome in outcomes],
+        "no_weight_reason": [result.no_weight_reason for result in results],
+        "deferral_reason": [result.deferral_reason for result in results],
+        "deferred_reward": deferred_rewards,
+        "has_accused_row": [outcome.has_accused_row for outcome in outcomes],
+    }
+    return list(map(UpdateResult, *(columns[name] for name in UpdateResult.__struct_fields__)))
 
 
 def _sum_updates(updates: Sequence[UpdateResult]) -> dict[str, int]:

@@ -1,7 +1,8 @@
 """A round's payout, which follows the accepted work. All arithmetic is in integers."""
 
 import itertools
-from collections.abc import Callable, Sequence
+import operator
+from collections.abc import Sequence
 from statistics import median_high, median_low
 from typing import NamedTuple
 
@@ -50,15 +51,16 @@ class WorkerRewards(NamedTuple):
     @property
     def credible_amount(self) -> int:
         """What the round would cost without `total_budget`, and without claims that are free."""
-        rows = zip(self.tiers, self.diluted_amounts, strict=True)
-        return sum(amount for tier, amount in rows if tier < Tier.SUSPECT)
+        is_credible = map(Tier.SUSPECT.__gt__, self.tiers)
+        return sum(itertools.compress(self.diluted_amounts, is_credible))
 
-    def get_shortfall(self, index: int) -> int:
-        """Return the most that forfeits can refund to the pending update `index`."""
-        return self.full_amounts[index] - self.diluted_amounts[index]
+    @property
+    def shortfalls(self) -> list[int]:
+        """The most that forfeits can refund to each update that is pending."""
+        return list(map(operator.sub, self.full_amounts, self.diluted_amounts))
 
-    def build_shares(self, get_target: Callable[[int], AuditTarget]) -> RoundShares | None:
-        """Return the paid updates' shares, if repricing can add to one. Updates are by index."""
+    def build_shares(self, targets: Sequence[AuditTarget]) -> RoundShares | None:
+        """Return the paid updates' shares, if repricing can add to one. `targets` is by index."""
         rows = zip(self.tiers, self.full_amounts, self.diluted_amounts, self.amounts, strict=True)
         shortfalls = [
             (full_amount if tier else diluted_amount) - amount if amount else 0
@@ -66,13 +68,10 @@ class WorkerRewards(NamedTuple):
         ]
         if not any(shortfalls):
             return None
-        shares = []
-        for index, amount in enumerate(self.amounts):
-            if amount:
-                target = get_target(index)
-                share = Share(self.full_amounts[index], amount, shortfalls[index], target)
-                shares.append((self.tiers[index], target.shard.worker, share))
-        return RoundShares(self.budget, self.max_amount, shares)
+        keys = [target.shard.worker for target in targets]
+        shares = map(Share, self.full_amounts, self.amounts, shortfalls, targets)
+        paid_shares = itertools.compress(zip(self.tiers, keys, shares, strict=True), self.amounts)
+        return RoundShares(self.budget, self.max_amount, list(paid_shares))
 
 
 def compute_reward_pools(parameters: Parameters, reward_budget: int) -> tuple[int, int]:
