@@ -66,7 +66,7 @@ class ModelEntry(LogEntry, frozen=True):
     velocity: BlobRef | None = None  # None if `recipe.momentum` is 0
 
 
-class HeartbeatEntry(LogEntry, frozen=True):
+class HeartbeatEntry(LogEntry, frozen=True, omit_defaults=True):
     """Storage node `node` is up. With `drained_ms` past a deadline, it *closes* that deadline.
 
     The node has logged every message that arrived before `drained_ms`, except `pending_keys`.

@@ -146,6 +146,7 @@ class StateMachine:
                 self._final_round, self._round = self._round, None
         elif self._can_open_round(batch.max_round_number):
             self._round = Round(self.pool_id, self.spec, self._secret, pool)
+            self._finality_cache = FinalityCache()  # the last one is slow to free
             pool.advance_round_number()
         number = self._round.number if self._round else pool.next_round_number
         pool.status_version = max(pool.status_version, number * VERSIONS_PER_ROUND)

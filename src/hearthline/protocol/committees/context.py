@@ -34,29 +34,24 @@ class RevealedUpdate(msgspec.Struct, frozen=True, gc=False):
 
 def build_update_event(draws: Draws, update: RevealedUpdate, checker: int | None) -> UpdateRevealed:
     """Return `update` with the check seed of validator `checker`, if there is one."""
-    if checker is not None:
-        return build_update_events(draws, update, [checker])[0]
+    if checker is not None and update.is_screened:
+        return build_checker_events(draws, update, [checker])[0]
     index, seed = update.update_index, UNUSED_CHECK_SEED
     return UpdateRevealed(
         index, update.shard, update.blob, seed, update.preview, update.is_screened
     )
 
 
-def build_update_events(
+def build_checker_events(
     draws: Draws, update: RevealedUpdate, validators: Collection[int]
 ) -> list[UpdateRevealed]:
-    """Return `update` with the check seed of each of `validators`. They share an unscreened one."""
-    event = build_update_event(draws, update, None)
-    if not update.is_screened:
-        return [event] * len(validators)
+    """Return the screened `update` with the check seed of each of `validators`."""
     index, shard, blob, preview = update.update_index, update.shard, update.blob, update.preview
-    checkers = draws.list_checkers(index, validators)
-    return [
-        UpdateRevealed(index, shard, blob, draws.derive_check_seed(index, item), preview)
-        if item in checkers
-        else event
-        for item in validators
+    checkers, derive_seed = draws.list_checkers(index, validators), draws.derive_check_seed
+    seeds = [
+        derive_seed(index, item) if item in checkers else UNUSED_CHECK_SEED for item in validators
     ]
+    return [UpdateRevealed(index, shard, blob, seed, preview) for seed in seeds]
 
 
 class AttemptContext:

@@ -33,7 +33,7 @@ def compute_sum_input_digest(task: tasks.SumTask) -> Digest:
 def compute_updates_digest(updates: Iterable[tasks.UpdateRevealed]) -> Digest:
     """Return the digest of `updates` without their check seeds, which differ between assignees."""
     inputs = [
-        (item.shard, item.blob.digest, item.measured_blob.digest, item.is_screened)
+        (item.shard, item.blob.digest, (item.preview or item.blob).digest, item.is_screened)
         for item in updates
     ]
     return hash_tagged("task-updates", inputs)
@@ -78,8 +78,8 @@ class InputDigests:
         updates: Sequence[tasks.UpdateRevealed],
         updates_digest: Digest | None = None,
     ) -> Digest:
-        """Return the input digest of a task on `updates`. A known `updates_digest` saves time."""
-        seeds = [item.check_seed for item in updates]
+        """Return a task's input digest. With `updates_digest`, the screened `updates` suffice."""
+        seeds = [item.check_seed for item in updates if item.is_screened]
         inputs = [updates_digest or compute_updates_digest(updates), seeds]
         name = task_type.__struct_config__.tag
         return hash_tagged("update-subject", self._context, name, gradient, batch, inputs)

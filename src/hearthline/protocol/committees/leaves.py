@@ -10,7 +10,8 @@ from hearthline.protocol.committees.agreement import Agreement, Rows, compute_me
 from hearthline.protocol.committees.context import (
     AttemptContext,
     RevealedUpdate,
-    build_update_events,
+    build_checker_events,
+    build_update_event,
 )
 from hearthline.protocol.committees.disputes import Conflict, Disputes
 from hearthline.protocol.committees.grace import Progress
@@ -52,7 +53,8 @@ class Leaf(Agreement):
         self.failed_checks: FailedRowChecks | RowConfirmations | None = None
         self.results: list[MeasuredUpdate] = []
         self.evidence: LeafEvidence | None = None  # set with `results`
-        self._events: dict[int, list[UpdateRevealed]] = {}  # by assignee
+        self._events: list[UpdateRevealed] = []  # without check seeds
+        self._screened_events: dict[int, list[UpdateRevealed]] = {}  # by assignee
         self._task = ScoreTask(self.task_id, ())  # complete once the wave has closed
         self._updates_digest: Digest | None = None
         self._input_digests: dict[int, Digest] = {}
@@ -71,7 +73,8 @@ class Leaf(Agreement):
         if update.is_screened and (pair := draws.find_shared_seed(update.update_index)):
             self._shared_rows.setdefault(pair, []).append(len(self.updates))
         self.updates.append(update)
-        self._publish_update(self.assigned_ms, update)
+        self._events.append(event := build_update_event(draws, update, None))
+        self._publish_update(self.assigned_ms, update, event)
 
     def request_reports(self) -> None:
         """Publish the task, once the wave has closed."""
@@ -135,18 +138,17 @@ class Leaf(Agreement):
     def get_input_digest(self, validator: int) -> Digest | None:
         """Return the input digest, which covers `validator`'s own check seeds."""
         if validator not in self._input_digests and validator in self.due_ms:
-            events = self._events.pop(validator)
-            self._updates_digest = self._updates_digest or compute_updates_digest(events)
+            self._updates_digest = self._updates_digest or compute_updates_digest(self._events)
             self._input_digests[validator] = self._context.compute_input_digest(
-                ScoreTask, events, self._updates_digest
+                ScoreTask, self._screened_events.pop(validator), self._updates_digest
             )
         return self._input_digests.get(validator)
 
     def publish_assignment(self, validator: int) -> None:
         """Publish the updates so far, and the task if the wave has closed."""
-        self._events[validator] = []
-        for update in self.updates:
-            self._publish_update((validator,), update)
+        self._screened_events[validator] = []
+        for update, event in zip(self.updates, self._events, strict=True):
+            self._publish_update((validator,), update, event)
         if self.progress.start_ms is not None:
             self._publish_task(validator)
             self._context.changed_leaf_indexes.add(self.leaf_index)
@@ -164,13 +166,18 @@ class Leaf(Agreement):
         measurements = map(tuple.__new__, itertools.repeat(Measurement), rows.tolist())
         return list(map(MeasuredUpdate, self.updates, measurements))
 
-    def _publish_update(self, validators: Collection[int], update: RevealedUpdate) -> None:
-        events = build_update_events(self._context.draws, update, validators)
-        feeds, leaf_events = self.registry.feeds, self._events
-        for validator, event in zip(validators, events, strict=True):
-            leaf_events[validator].append(event)
-            feeds[validator].append(event)
-        self.registry.notified.update(validators)
+    def _publish_update(
+        self, validators: Collection[int], update: RevealedUpdate, common_event: UpdateRevealed
+    ) -> None:
+        draws, registry = self._context.draws, self.registry
+        if update.is_screened:
+            feeds, events = registry.feeds, build_checker_events(draws, update, validators)
+            for validator, event in zip(validators, events, strict=True):
+                self._screened_events[validator].append(event)
+                feeds[validator].append(event)
+            registry.notified.update(validators)
+        else:
+            registry.publish_event(validators, common_event)
         self._context.add_arrival(validators, update)
 
     def _publish_task(self, validator: int) -> None:

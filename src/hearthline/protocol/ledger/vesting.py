@@ -181,8 +181,8 @@ class VestingLedger(msgspec.Struct):
             if audit.is_passed and audit.target.round_number == round_number
         }
         self.pending_amount += sum(award.amount for award in awards)
-        transfers, keys = [], [award.target.shard.worker for award in awards]
-        for key, (award, draws) in zip(keys, _attach_draws(awards, sample_seed), strict=True):
+        transfers, workers = [], [award.target.shard.worker for award in awards]
+        for key, (award, draws) in zip(workers, _attach_draws(awards, sample_seed), strict=True):
             if key in replayed_keys:
                 transfers.append(_build_vesting(award.target, award.amount))
             else:

@@ -1,6 +1,7 @@
 """Which storage nodes are up, as far as the log shows."""
 
 from collections.abc import Iterable
+from functools import cached_property
 
 import msgspec
 
@@ -49,7 +50,7 @@ class HeartbeatState(msgspec.Struct):
     is_stopped: bool = False  # since then, its port has accepted no connection
 
 
-class StorageHealth(msgspec.Struct):
+class StorageHealth(msgspec.Struct, dict=True):
     """Heartbeats of the pool's storage nodes, by name."""
 
     nodes: dict[str, HeartbeatState] = {}
@@ -60,14 +61,19 @@ class StorageHealth(msgspec.Struct):
         self.nodes = {node.name: self.nodes.get(node.name, HeartbeatState()) for node in nodes}
         for node in nodes:
             self.nodes[node.name].host = node.host
+        self.__dict__.pop("_hosts", None)
+
+    @cached_property
+    def _hosts(self) -> dict[str, str]:
+        return {name: node.host or name for name, node in self.nodes.items()}
 
     def get_host(self, name: str) -> str:
         """Return the host of the node `name`."""
-        return self.nodes[name].host or name
+        return self._hosts[name]
 
     def count_hosts(self, names: Iterable[str]) -> int:
         """Return on how many hosts the nodes `names` run."""
-        return len(set(map(self.get_host, names)))
+        return len(set(map(self._hosts.__getitem__, names)))
 
     def add_elapsed_time(self, elapsed_ms: int) -> None:
         """Age every heartbeat by `elapsed_ms`, during which the log accepted entries."""

@@ -306,8 +306,9 @@ class Windows:
         return max(0, max(ends_ms) + retry_ms - self._deadline_ms) if any(ends_ms) else 0
 
     def _is_drained(self, name: str) -> bool:
+        # `isdisjoint` would scan the emptied table of `_unrevealed_keys`, which stays large.
         keys = self._pending_keys.get(name)
-        return keys is not None and keys.isdisjoint(self._unrevealed_keys)
+        return keys is not None and not (keys and any(key in self._unrevealed_keys for key in keys))
 
     def _is_deadline_closed(self) -> bool:
         deadline_ms = self._deadline_ms
