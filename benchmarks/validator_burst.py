@@ -111,7 +111,7 @@ async def run_wave(round_, task_id, reveals, deadline_s):
         await asyncio.sleep(deadline_s - reveal.lead_s + REVEAL_S - time.monotonic())
         if reveal.update:
             round_.events.put_nowait(reveal.update)
-        if reveal.sum_input and round_.inputs.has_previews:
+        if reveal.sum_input:
             round_.events.put_nowait(tasks.SumInputAnnounced(task_id + 1, reveal.sum_input))
     indexes = tuple(reveal.update.update_index for reveal in reveals if reveal.update)
     await round_.request_answer(tasks.ScoreTask(task_id, indexes))

@@ -25,7 +25,7 @@ from hearthline.protocol.shards import Shard
 
 _HIGH, _NORMAL, _ARRIVAL, _BASELINE, _LOW, _ANNOUNCED = range(6)  # as in `JobPriority`
 _IDLE = 10**6  # after every announced replay
-_BASELINE_CHUNK_SIZE = 512  # tokens after which the loss at step 0 yields the model thread
+_BASELINE_CHUNK_SIZE = 512  # tokens after which the loss of a step yields the model thread
 _REPLAY_CHUNK_SIZE = 768  # tokens after which a replay yields the model thread
 
 
@@ -254,9 +254,10 @@ class TimedValidator:
 
         def continue_task() -> None:
             if passes:
-                is_baseline = isinstance(task, tasks.StepTask) and not task.step
-                priority = _BASELINE if is_baseline else _HIGH
+                priority = _BASELINE if isinstance(task, tasks.StepTask) else _HIGH
                 priority = _LOW if isinstance(task, tasks.RowTask) else priority
+                while isinstance(task, tasks.StepTask) and len(passes) > 1:  # all queue at once
+                    self.thread.submit_job(priority, passes.pop(), is_needed, lambda: None)
                 self.thread.submit_job(priority, passes.pop(), is_needed, continue_task)
             elif action.is_guess or self._has_inputs(task):
                 delay_ms = (events.now_ms - start_ms) * action.delay_factor + action.delay_ms
@@ -299,7 +300,7 @@ class TimedValidator:
                 return [spec.batch_token_count]
             case tasks.StepTask():
                 token_count = spec.batch_token_count // task.part_count
-                size = token_count if task.step else _BASELINE_CHUNK_SIZE
+                size = min(token_count, _BASELINE_CHUNK_SIZE)
                 return [size] * (token_count // size)
             case tasks.MeasureTask() if challenge:
                 is_screened = task.updates[0].is_screened

@@ -12,6 +12,7 @@ from devtools.simulation.timing import Timing
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.entries import (
     AddAssignees,
+    CloseWave,
     MeanEntry,
     ReissueTask,
     RestartAttempt,
@@ -20,6 +21,7 @@ from hearthline.protocol.committees.entries import (
 from hearthline.protocol.committees.step_search import compute_step_part_count
 from hearthline.protocol.entries import ModelEntry
 from hearthline.protocol.genesis import TensorSpec
+from hearthline.protocol.placement import Placement
 from hearthline.protocol.records import Phase
 from hearthline.scheduler import Scheduler
 from hearthline.validator.sums import list_sum_nodes
@@ -31,7 +33,13 @@ from tests.support.committees import (
     run_hostile_round,
     run_until,
 )
-from tests.support.simulation import VettedPool, build_parameters, create_vetted_pool, open_machine
+from tests.support.simulation import (
+    MANY_SUMS,
+    VettedPool,
+    build_parameters,
+    create_vetted_pool,
+    open_machine,
+)
 
 WORKERS = world.build_keys("worker", 400)
 
@@ -125,7 +133,7 @@ def test_a_pool_that_is_merely_slow_gets_few_backups():
 def test_no_validator_reads_whole_sums_of_a_large_model():
     spec = replace(world.SPEC, layout=(TensorSpec("adapter", (20_000_000,)),))
     pool = VettedPool(20, build_parameters(), spec=spec)
-    pool.start_round(WORKERS[:43])
+    pool.start_round(WORKERS[:120])
     run_until(pool, lambda: pool.machine.committees.mean)
     sums = [task for _, task in list_events(pool, tasks.SumTask) if not task.part_length]
     sizes = [sum((item.part or item.blob).size for item in task.inputs) for task in sums]
@@ -147,13 +155,15 @@ def test_round_recovers_from_lost_entries(lost_type):
 
 @pytest.mark.parametrize("forgets", [False, True])
 def test_only_the_sums_of_a_failed_storage_node_are_recomputed(forgets):
-    pool = create_vetted_pool(20)
-    pool.start_round(WORKERS[:30])
+    pool = create_vetted_pool(20, **MANY_SUMS)
+    pool.is_entry_lost = lambda entry: isinstance(entry, CloseWave)
+    pool.start_round(WORKERS[:200])
     merge = pool.machine.committees.merge
     run_until(pool, lambda: merge.levels[1])
     keys = pool.validator_keys
     pool.offline = {keys[item] for item in merge.levels[1][0].assigned_ms}  # they download nothing
-    run_until(pool, lambda: sum(item.entry is not None for item in merge.levels[0]) > 10)
+    run_until(pool, lambda: not merge.unfinished_bundle_count)
+    split_count = len(list_entries(pool, ReissueTask))
     pool.down_storage_nodes.add("storage-0")
     pool.offline = set()
     if forgets:
@@ -162,23 +172,26 @@ def test_only_the_sums_of_a_failed_storage_node_are_recomputed(forgets):
     holders = {
         item.message.body.task_id: item.blob.holders for item in list_entries(pool, SumEntry)[::-1]
     }
-    assert {holders[item.task_id] for item in list_entries(pool, ReissueTask)} == {("storage-0",)}
+    reissues = list_entries(pool, ReissueTask)[split_count:]
+    assert {holders[item.task_id] for item in reissues} == {("storage-0",)}
 
 
 def test_each_join_node_in_turn_gets_all_sums_of_a_stalled_round():
     def list_targets():
         sums = [item.task for item in pool.machine.committees.merge.outputs]
-        return {tuple(list_sum_nodes(storage, None, 1, task)) for task in sums}
+        return {tuple(list_sum_nodes(storage, world.SPEC, 1, task)) for task in sums}
 
     pool, storage = (
-        create_vetted_pool(20),
-        SimpleNamespace(rank_join_nodes=lambda *_: ["a", "b", "c"]),
+        create_vetted_pool(20, **MANY_SUMS),
+        SimpleNamespace(
+            rank_join_nodes=lambda *_: ["a", "b", "c"], placement=Placement(world.STORAGE_NODES)
+        ),
     )
     pool.is_entry_lost = lambda entry: isinstance(entry, MeanEntry)
     pool.start_round(WORKERS[:30])
     run_until(pool, lambda: pool.machine.committees.merge.inputs.total_weight)
     assert len(pool.machine.committees.merge.outputs) > 1
-    assert list_targets() == {("a", "b", "c")}
+    assert list_targets() == {(node.name,) for node in world.STORAGE_NODES}
     for name in "abc":
         targets = list_targets()
         run_until(pool, lambda previous=targets: list_targets() != previous)

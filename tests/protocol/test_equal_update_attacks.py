@@ -8,7 +8,6 @@ from devtools.simulation import world
 from devtools.simulation.histories import list_problems
 from devtools.simulation.pool import SimulatedPool
 from devtools.simulation.timing import Timing
-from hearthline.protocol.committees.entries import EstimateWeights
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import finish_round
 from tests.support.simulation import build_parameters
@@ -47,11 +46,6 @@ def test_equal_values_count_once_and_nobody_is_penalized(monkeypatch, has_previe
     pool.vet_workers([key for key in WORKERS if key not in contents])
     pool.start_round(WORKERS, contents)
     pool.pause_validators(pool.validator_keys[:2], 27_000, 32_000)
-    end_ms = pool.machine.time_ms + 600_000
-    while not pool.machine.committees.attempt.is_scored:
-        if has_previews:
-            pool.propose_entry(EstimateWeights(1))
-        assert pool.run_batch() is None and pool.machine.time_ms < end_ms
     record = finish_round(pool)
     weighted = [item for item in record.body.updates if item.weight]
     assert len({world.get_checksum(item.reveal.digest) for item in weighted}) == len(weighted)

@@ -68,20 +68,22 @@ def test_only_scoring_precedes_the_seal_and_a_timely_straggler_gets_a_leaf():
     assert updates[reveal.message.key].weight
 
 
-def test_provisional_sum_is_replaced_if_a_weight_changes_and_nobody_is_penalized():
+def test_provisional_sum_is_corrected_if_a_weight_changes_and_nobody_is_penalized():
     """The replays of a false update arrive after the sum of the probable weights."""
     pool = create_vetted_pool(7)
-    pool.start_round(WORKERS[:2], {WORKERS[0]: "poison"})
+    pool.start_round(WORKERS[:6], {WORKERS[0]: "poison"})
     held = hold_replays(pool)
     merge = pool.machine.committees.merge
     run_until(pool, lambda: any(item.entry for item in merge.levels[0]))
     provisional = merge.levels[0][0]
-    assert not pool.machine.committees.is_scored and not merge.inputs.sums
+    assert not pool.machine.committees.is_scored and not merge.inputs.total_weight
     release_entries(pool, held)
     body = finish_round(pool).body
     assert not body.updates[0].weight
     assert body.updates[0].reveal.digest in {item.blob.digest for item in provisional.task.inputs}
-    assert provisional.entry.message not in body.evidence.sums
+    inputs = [item for task in merge.levels[0] for item in task.task.inputs]
+    weights = [item.weight for item in inputs if item.blob.digest == body.updates[0].reveal.digest]
+    assert weights == [weights[0], -weights[0]]
     assert all(result.reward and not result.slashed for result in body.validators)
 
 
@@ -90,23 +92,29 @@ def test_unchanged_provisional_sums_are_not_repeated():
     pool.start_round(WORKERS[:30])
     run_until(pool, lambda: pool.machine.committees.gradient)
     pool.offline = set(pool.validator_keys[:1])
-    timeline_ms = finish_round(pool).diagnostics.timeline_ms
-    assert timeline_ms["leaves_summed"] == timeline_ms["scored"] > timeline_ms["sealed"] + 2000
+    merge, record = pool.machine.committees.merge, finish_round(pool)
+    times_ms = record.diagnostics.timeline_ms
+    assert times_ms["leaves_summed"] < times_ms["sealed"] + 2000 < times_ms["scored"]
+    assert sum(len(item.terms) for item in merge.levels[0]) == record.header.accepted_count
 
 
-def test_each_update_with_a_preview_is_announced_to_one_validator_when_it_arrives():
-    pool = create_preview_pool()
+@pytest.mark.parametrize(("bytes_per_s", "bundle_counts"), [(10**9, (4, 8)), (10**6, (20, 60))])
+def test_each_update_is_announced_on_arrival_to_one_of_as_few_validators_as_the_rate_allows(
+    bytes_per_s, bundle_counts
+):
+    pool = create_preview_pool(validator_bytes_per_s=bytes_per_s)
     pool.start_round(WORKERS)
     run_until(pool, lambda: pool.machine.get_status().reveal_count == len(WORKERS))
     events = [item for item in list_events(pool, tasks.SumInputAnnounced) if not item[1].input.part]
     assert list(Counter(item.input.blob for _, item in events).values()) == [1] * len(WORKERS)
-    assert max(Counter(key for key, _ in events).values()) <= 2 * len(WORKERS) // 20
+    assert bundle_counts[0] <= len(pool.machine.committees.merge.levels[0]) <= bundle_counts[1]
+    assert max(Counter(key for key, _ in events).values()) <= 2 * len(WORKERS) // bundle_counts[0]
     finish_round(pool)
 
 
 @pytest.mark.parametrize("lead_ms", [5000, 0, None])
 def test_updates_of_a_stopped_downloader_are_divided_among_several_validators(lead_ms):
-    pool = create_preview_pool()
+    pool = create_preview_pool(validator_bytes_per_s=10**7)  # so every validator has a bundle
     pool.is_entry_lost = lambda entry: isinstance(entry, CloseWave)
     pool.start_round(WORKERS)
     machine, key = pool.machine, pool.validator_keys[3]
@@ -187,7 +195,8 @@ def test_open_audits_delay_no_bundle_sum(content):
     run_until(pool, lambda: attempt.waves.closed_count)
     sums, end_ms = attempt.merge.levels[0][:20], machine.time_ms + 2500
     run_until(pool, lambda: machine.time_ms > end_ms)
-    assert all(item.entry or not item.is_open for item in sums) and not attempt.merge.inputs.sums
+    assert all(item.entry or not item.is_open for item in sums)
+    assert not attempt.merge.inputs.total_weight
     release_entries(pool, held)
     body = finish_round(pool).body
     assert {

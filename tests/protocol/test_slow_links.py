@@ -5,12 +5,12 @@ from msgspec.structs import replace
 
 from devtools.simulation import world
 from hearthline.coordinator.alerts import list_errors
-from hearthline.protocol.committees.entries import MeanEntry, ReissueTask, SumEntry
+from hearthline.protocol.committees.entries import CloseWave, MeanEntry
 from hearthline.protocol.entries import ReportEntry, SlowLinksEntry
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.rounds.slow_links import REPORT_LIFETIME_MS, SlowLinks
 from tests.support.committees import finish_round, list_entries, run_until
-from tests.support.simulation import apply_entry, create_pool
+from tests.support.simulation import MANY_SUMS, apply_entry, create_pool
 
 
 @pytest.mark.parametrize(
@@ -40,22 +40,24 @@ def report_slow_node(pool, name="storage-0"):
 
 
 def test_only_the_sums_on_a_slow_node_are_recomputed():
-    pool, workers = create_pool(20), world.build_keys("worker", 30)
+    pool, workers = create_pool(20, **MANY_SUMS), world.build_keys("worker", 200)
     pool.vet_workers(workers)
+    pool.is_entry_lost = lambda entry: isinstance(entry, CloseWave)
     pool.start_round(workers)
     machine, merge = pool.machine, pool.machine.committees.merge
     run_until(pool, lambda: merge.levels[1])
     keys = pool.validator_keys
     pool.offline = {keys[item] for item in merge.levels[1][0].assigned_ms}  # they download nothing
-    run_until(pool, lambda: sum(item.entry is not None for item in merge.levels[0]) > 10)
+    run_until(pool, lambda: not merge.unfinished_bundle_count)
     version = machine.status_version
     report_slow_node(pool)
     assert machine.status_version > version
-    run_until(pool, lambda: list_entries(pool, ReissueTask))
-    holders = {
-        item.message.body.task_id: item.blob.holders for item in list_entries(pool, SumEntry)
-    }
-    assert {holders[item.task_id] for item in list_entries(pool, ReissueTask)} == {("storage-0",)}
+
+    def list_holders():
+        return {task.entry.blob.holders for task in merge.levels[0] if task.task.reissue_number}
+
+    run_until(pool, list_holders)
+    assert list_holders() == {("storage-0",)}
     pool.offline = set()
     finish_round(pool)
 

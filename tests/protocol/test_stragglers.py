@@ -2,14 +2,20 @@
 
 import math
 
+import pytest
+
 from devtools.simulation import world
 from devtools.simulation.timing import Timing
-from hearthline.protocol.committees.entries import AddAssignees
+from hearthline.protocol.committees.entries import SumEntry
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.records import Phase
-from hearthline.scheduler import Scheduler
 from tests.support.committees import finish_round, predict_draws, run_until
-from tests.support.simulation import VettedPool, build_parameters, create_vetted_pool, open_machine
+from tests.support.simulation import (
+    VettedPool,
+    build_parameters,
+    create_vetted_pool,
+    open_machine,
+)
 
 GRACE_MS = 300
 WORKERS = world.build_keys("worker", 400)
@@ -91,17 +97,32 @@ def test_last_sums_of_a_large_pool_have_several_assignees():
 
 
 def test_sums_of_the_last_seconds_get_further_assignees_before_any_is_late():
-    pool = create_vetted_pool(20, reveal_window_ms=60_000)
-    pool.start_round(WORKERS)
+    pool = create_vetted_pool(20, reveal_window_ms=60_000, merge_fan_in=2)
+    pool.start_round(world.build_keys("worker", 800))
     merge = pool.machine.committees.merge
     finish_round(pool)
     assert [task.draw_count for task in merge.levels[1]] == [2] * 3 + [3] * 3 + [4] * 3
 
 
-def test_few_leaf_sums_get_a_second_assignee_before_the_first_is_late():
-    pool = create_vetted_pool(40, jury_size=5)
-    pool.start_round(WORKERS[:2])
-    merge = pool.machine.committees.merge
-    run_until(pool, lambda: merge.levels[0])
-    task = merge.levels[0][0]
-    assert AddAssignees(1, task.task_id, 2) in Scheduler().plan_entries(pool.machine)
+@pytest.mark.parametrize("is_reporting", [False, True])
+def test_summer_that_pauses_or_ignores_its_last_sum_costs_under_a_second(is_reporting):
+    def measure_ms(has_fault):
+        parameters = build_parameters(validator_bytes_per_s=10**8, reveal_window_ms=6000)
+        pool = VettedPool(40, parameters, timing=Timing(hop_ms=110, bytes_per_ms=100_000))
+        pool.start_round(world.build_keys("worker", 1500))
+        machine, merge = pool.machine, pool.machine.committees.merge
+        run_until(pool, lambda: machine.time_ms > machine.get_status().reveal_deadline_ms - 300)
+        task = max(
+            (item for item in merge.levels[0] if not item.terms),
+            key=lambda item: len(item._announced),
+        )
+        (key,) = (pool.validator_keys[item] for item in task.assigned_ms)
+        pool.validators[key].is_paused = has_fault and not is_reporting
+        pool.is_entry_lost = lambda entry: (
+            has_fault and isinstance(entry, SumEntry) and entry.message.key == key
+        )
+        times_ms = finish_round(pool).diagnostics.timeline_ms
+        assert bool(task.splits) == has_fault
+        return times_ms["ranges_summed"]
+
+    assert measure_ms(True) - measure_ms(False) < 1000

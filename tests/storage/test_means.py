@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 from functools import partial
-from unittest.mock import AsyncMock, Mock
+from unittest.mock import AsyncMock, Mock, patch
 
 import numpy as np
 import pytest
@@ -88,6 +88,18 @@ async def test_follower_downloads_the_model_only_if_its_mean_is_wrong(proxied_cl
     await followers[0].wait_for_mean(opening)
     await finish_round(cluster, tasks, followers)
     assert [follower.held_model.velocity is None for follower in followers] == [True, False]
+
+
+async def test_follower_replaces_the_mean_of_estimated_weights(single_node_cluster):
+    cluster = single_node_cluster
+    follower = ModelFollower(home := await cluster.create_home(), cluster.spec)
+    opening = await start_round(cluster, [follower])
+    _, tasks = await sum_updates(cluster)
+    data = tensors.encode_mean(np.ones(cluster.spec.value_count, np.int16))
+    with patch.object(home, "wait_for_mean", AsyncMock(return_value=data)):
+        await follower.wait_for_mean(opening)
+    await finish_round(cluster, tasks, [follower])
+    assert follower.download_count == 1  # of the initial model
 
 
 async def test_worker_that_moves_after_finality_gets_the_mean_from_its_new_home(cluster):

@@ -8,6 +8,8 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import ScoringConfig
 
 SECRET = world.SECRET
+# With these, even a small round has many bundles and range sums.
+MANY_SUMS = {"validator_bytes_per_s": 5 * 10**6, "merge_fan_in": 2}
 
 
 def build_parameters(**overrides):

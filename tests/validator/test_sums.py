@@ -30,11 +30,9 @@ async def test_leaves_and_ranges_give_the_exact_weighted_sum():
         return data[part.offset : part.offset + part.size] if part else data
 
     async def run_task(inputs, start=0, count=10):
-        downloads = SimpleNamespace(
-            fetch_update=fetch_file, fetch_blob=fetch_file, fetch_part=fetch_file
-        )
+        downloads = SimpleNamespace(fetch_blob=fetch_file, fetch_part=fetch_file)
         async with asyncio.TaskGroup() as group:
-            sums = SumComputer(SPEC, downloads, group, has_previews=False)
+            sums = SumComputer(SPEC, downloads, group)
             return await sums.compute_sum(SumTask(0, tuple(inputs), start, count, 0, 0))
 
     updates = np.random.default_rng(0).integers(-32768, 32768, (2, 10), np.int16)
@@ -69,7 +67,7 @@ async def test_announced_inputs_are_downloaded_once_unless_their_holder_changes(
         for digest, holder in (("1", "live"), ("2", "dead"), ("4", "dead"), ("2", "live"))
     )
     async with asyncio.TaskGroup() as group:
-        sums = SumComputer(SPEC, SimpleNamespace(fetch_blob=fetch_blob), group, has_previews=False)
+        sums = SumComputer(SPEC, SimpleNamespace(fetch_blob=fetch_blob), group)
         for item in (kept, lost, omitted):
             sums.prefetch_input(0, item)
         await asyncio.sleep(0)
@@ -95,6 +93,25 @@ async def test_only_the_last_input_is_added_after_its_download(monkeypatch):
     monkeypatch.setattr("hearthline.protocol.arithmetic.merge._BLOCK_LENGTH", 4)
     inputs = tuple(SumInput(BlobRef(digest, 0), 0, 10, weight=5) for digest in "21")
     async with asyncio.TaskGroup() as group:
-        sums = SumComputer(SPEC, SimpleNamespace(fetch_blob=fetch_blob), group, has_previews=True)
+        sums = SumComputer(SPEC, SimpleNamespace(fetch_blob=fetch_blob), group)
         total = await sums.compute_sum(SumTask(0, inputs, 0, 10, 0, 0))
     assert total.tolist() == list(range(0, 150, 15))
+
+
+async def test_updates_beyond_the_memory_limit_are_read_during_their_sum(monkeypatch):
+    fetched = []
+
+    async def fetch_blob(blob):
+        fetched.append(blob.digest)
+        return encode_update(SPEC, np.full(10, int(blob.digest), np.int16), np.zeros(1, np.int32))
+
+    monkeypatch.setattr("hearthline.validator.sums.MAX_HELD_SIZE", 3 * 20)
+    inputs = tuple(SumInput(BlobRef(str(index), 0), 0, 10, -2, 1) for index in range(20))
+    async with asyncio.TaskGroup() as group:
+        sums = SumComputer(SPEC, SimpleNamespace(fetch_blob=fetch_blob), group)
+        for item in inputs:
+            sums.prefetch_input(0, item)
+        await asyncio.sleep(0)
+        assert fetched == ["0", "1", "2"]
+        total = await sums.compute_sum(SumTask(0, inputs, 0, 10, 0, 0))
+    assert total.tolist() == [-380] * 10 and len(fetched) == 20

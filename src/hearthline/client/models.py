@@ -1,7 +1,8 @@
 """Obtains each round's model, preferably by computing it from the round's mean.
 
 The mean has a third of the model's bytes, and exists before the step is chosen. It is unverified
-input: only the digest of the final model decides whether the result is used.
+input: only the digest of the final model decides whether the result is used. It may rest on
+estimated weights, in which case a later mean can replace it.
 """
 
 import asyncio
@@ -68,6 +69,7 @@ class ModelFollower:
         self._home = home
         self._spec = spec
         self._compute_model: Callable[[int], HeldModel] | None = None  # takes the step
+        self._mean_opening: RoundOpening | None = None  # of the round that `_compute_model` ends
         self._download: asyncio.Task[None] | None = None
         self._download_started = asyncio.Event()
 
@@ -96,6 +98,7 @@ class ModelFollower:
                 mean = _decode_mean(spec, data)
                 inputs = _ModelInputs(base, mean, procedure.momentum)
                 self._compute_model = lru_cache(1)(partial(_compute_model, spec, inputs))
+                self._mean_opening = opening
                 if spec.value_count >= MIN_SPECULATION_VALUE_COUNT:
                     await asyncio.to_thread(self._compute_model, max(procedure.step_candidates))
         except RefusedError as error:
@@ -130,8 +133,11 @@ class ModelFollower:
         if step and self._download is not None:
             await asyncio.wait([self._download])
         self.cancel_download()
-        compute_model, self._compute_model = self._compute_model, None
-        held_model = compute_model(step) if step and compute_model else self.held_model
+        held_model = self._take_computed_model(step)
+        opening, self._mean_opening = self._mean_opening, None
+        if step and opening and held_model and held_model.digest != model.digest:
+            await self.wait_for_mean(opening)
+            held_model, self._mean_opening = self._take_computed_model(step), None
         if held_model is None or held_model.digest != model.digest:
             _logger.debug("downloading model %s", model.digest)
             self.download_count += 1
@@ -139,6 +145,10 @@ class ModelFollower:
             held_model = HeldModel(model.digest, decode_model(self._spec, data.toreadonly()))
         self.held_model = held_model
         return held_model.adapter
+
+    def _take_computed_model(self, step: int) -> HeldModel | None:
+        compute_model, self._compute_model = self._compute_model, None
+        return compute_model(step) if step and compute_model else self.held_model
 
 
 def _decode_mean(spec: ModelSpec, data: bytes) -> NDArray[np.int16]:

@@ -8,22 +8,17 @@ import math
 import statistics
 from collections import defaultdict
 
-from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.committees.agreement import Agreement
 from hearthline.protocol.committees.audits import Audit, is_small_pool
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.committees.gradients import GradientVote
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.registry import OpenTask
-from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.committees.votes import Vote
 
 BACKUP_DIVISOR = 16  # a wave's budget of backups grows in this share of a full wave's assignments
-MAX_BUSY_FACTOR = 8  # times a sum's work, for which answers to other tasks excuse its assignee
 SPARE_BACKUP_COUNT = 3  # beyond twice the missing ones, since backups may be absent too
 TOLERATED_FAILURE_COUNT = 2  # assignees that a leaf of the last waves can lose without a new draw
-FEW_SUMS_DIVISOR = 8  # up to this share of the validators in number, repeated leaf sums cost little
-SLOW_SUM_ASSIGNEE_COUNT = 4  # of one of those few leaf sums, once it is slower than its peers
 
 
 def _compute_idle_ms(task: OpenTask, validator: int) -> int:
@@ -69,74 +64,6 @@ def count_voters(vote: Vote) -> int:
     return count + count // 2 if is_gradient else max(count, vote.draw_count // 2)
 
 
-def estimate_sum_ms(task: Sum) -> int:
-    """Return the transfer time of the latest assignee; an output has up to 4 bytes per value."""
-    holder_count = len(task.holders) + len(task.spare_holders)  # a single one only prefetches
-    inputs = () if 1 < holder_count >= task.draw_count else task.task.inputs
-    size = 4 * task.layout.value_count + sum((item.part or item.blob).size for item in inputs)
-    return task.registry.costs.estimate_transfer_ms(size)
-
-
-def count_sum_assignees(task: Sum) -> int:
-    """Return the further draws that `task` needs: once it is late, two more than it has."""
-    if not task.terms or (task.awaited and task.registry.clock_ms < _compute_late_ms(task)):
-        return 0
-    count = 1 if _is_link_bound(task) else task.draw_count + 2
-    return min(count, task.registry.parameters.committee_size)
-
-
-def count_standby_assignees(task: Sum) -> int:
-    """Return the draws with which a sum of the last waves survives an assignee's failure.
-
-    A replacement is drawn only after a timeout, and for a range it must then read every input.
-    """
-    if _is_link_bound(task):
-        return 0
-    if not task.holders:
-        required_count = 1 + TOLERATED_FAILURE_COUNT
-    elif FEW_SUMS_DIVISOR * task.cohort.open_count > len(task.registry.keys):
-        required_count = 1
-    else:
-        required_count = SLOW_SUM_ASSIGNEE_COUNT if _is_slower_than_peers(task) else 2
-    count = required_count - sum(map(task.assigner.is_reliable, task.awaited))
-    return max(0, min(count, task.registry.parameters.committee_size - task.draw_count))
-
-
-def _is_slower_than_peers(task: Sum) -> bool:
-    """Return whether `task` has taken longer than nine tenths of its cohort's finished sums."""
-    latencies_ms = task.cohort.latencies_ms
-    age_ms = task.registry.clock_ms - min(task.assigned_ms.values(), default=0)
-    return bool(task.terms and latencies_ms) and age_ms > latencies_ms[len(latencies_ms) * 9 // 10]
-
-
-def _is_link_bound(task: OpenTask) -> bool:
-    """Return whether `task` competes with other downloads, which a further assignee delays."""
-    return has_previews(task.registry.parameters, task.registry.spec.value_count)
-
-
-def _compute_late_ms(task: Sum) -> int:
-    """Return when the latest assignees of `task` are late."""
-    registry, parameters, cohort = task.registry, task.registry.parameters, task.cohort
-    draw_times_ms, work_ms = set(task.assigned_ms.values()), estimate_sum_ms(task)
-    start_ms, hedge_count = max(draw_times_ms), len(draw_times_ms) - 1
-    if not hedge_count and not any(map(task.assigner.is_reliable, task.awaited)):
-        return start_ms + parameters.hedge_delay_ms
-    if hedge_count > 1 or len(cohort.latencies_ms) < 3 * cohort.open_count:
-        timeout_ms = parameters.task_timeout_ms // 3 + work_ms
-        timeout_ms *= (hedge_count + 1) * cohort.open_count.bit_length()
-        timeout_ms += max(0, task.assigner.progress_ms - start_ms)  # the pool is slow, not stuck
-    else:
-        timeout_ms = cohort.latencies_ms[len(cohort.latencies_ms) * 9 // 10]
-        timeout_ms += parameters.hedge_delay_ms + min(timeout_ms, parameters.task_timeout_ms) // 4
-        timeout_ms += hedge_count * work_ms  # unlike its peers, a replacement prefetched nothing
-    if _is_link_bound(task):  # an assignee's link was busy until its last answer
-        if task.is_splittable and cohort.open_count == 1 and cohort.latencies_ms:
-            work_ms = min(work_ms, max(cohort.latencies_ms[-1], parameters.task_timeout_ms))
-        busy_ms = max(registry.statistics[v].last_answer_ms or 0 for v in task.awaited) - start_ms
-        timeout_ms = max(timeout_ms, min(max(0, busy_ms), MAX_BUSY_FACTOR * work_ms) + work_ms)
-    return start_ms + timeout_ms
-
-
 def count_replacements(leaf: Leaf) -> int:
     """Return the backups whose reports let `leaf` lock before the grace period ends.
 
@@ -147,7 +74,7 @@ def count_replacements(leaf: Leaf) -> int:
     clock_ms, timeout_ms = registry.clock_ms, 2 * parameters.hedge_delay_ms + work_ms
     paced_end_ms = max(clock_ms, progress.joint_end_ms + progress.extra_grace_ms)
     awaits_backlog = paced_end_ms + timeout_ms < leaf.next_check_ms < math.inf
-    if clock_ms < progress.short_grace_start_ms or not awaits_backlog or _is_link_bound(leaf):
+    if clock_ms < progress.short_grace_start_ms or not awaits_backlog:
         return 0
     is_reporting = clock_ms < progress.report_ms + parameters.hedge_delay_ms
     if is_reporting and leaf.next_check_ms < clock_ms + 2 * progress.active_ms:
@@ -192,7 +119,7 @@ class BackupPlanner:
 
         A backup that is drawn after a failure must first download the whole leaf.
         """
-        if task.progress.start_ms is not None or _is_link_bound(task):
+        if task.progress.start_ms is not None:
             return 0
         awaited = task.awaited
         absent = {item for item in awaited if task.registry.statistics[item].missed_count}

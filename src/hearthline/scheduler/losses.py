@@ -8,7 +8,7 @@ from hearthline.protocol.committees.range_merge import RangeMerge
 from hearthline.protocol.committees.sums import Sum, SumTerm
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.machine import StateMachine
-from hearthline.scheduler.hedging import estimate_sum_ms
+from hearthline.scheduler.late_sums import estimate_sum_ms
 
 STALL_TIMEOUT_COUNT = 4  # without any answer, after which inputs on healthy nodes count as lost
 

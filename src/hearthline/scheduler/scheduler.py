@@ -3,7 +3,6 @@
 import heapq
 import statistics
 
-from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.committees.agreement import Agreement
 from hearthline.protocol.committees.attempt import Attempt, RevealStage
 from hearthline.protocol.committees.audits import Audit
@@ -11,7 +10,6 @@ from hearthline.protocol.committees.committees import Committees
 from hearthline.protocol.committees.entries import (
     AddAssignees,
     CloseWave,
-    EstimateWeights,
     ReissueTask,
     SchedulerEntry,
 )
@@ -21,8 +19,7 @@ from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.committees.votes import Vote
 from hearthline.protocol.machine import FAST_TICK_MS, StateMachine
 from hearthline.protocol.records import Status
-from hearthline.scheduler import hedging
-from hearthline.scheduler.estimates import is_estimate_due
+from hearthline.scheduler import hedging, late_sums
 from hearthline.scheduler.losses import LossDetector
 from hearthline.timing import CHECK_INTERVAL_S, LOG_TIMEOUT_S
 
@@ -61,6 +58,7 @@ class _RoundScheduler:
         self._planned_ms: dict[SchedulerEntry, int] = {}
         self._backups = hedging.BackupPlanner()
         self._losses = LossDetector()
+        self._silent_validators: set[int] = set()
 
     def plan_entries(self, machine: StateMachine) -> list[SchedulerEntry]:
         clock_ms, attempt = self._registry.clock_ms, self.committees.attempt
@@ -70,12 +68,11 @@ class _RoundScheduler:
         status = machine.get_status()
         lead_ms = self._registry.parameters.reveal_window_ms // WAVE_DIVISORS[-1]
         self._last_wave_ms = clock_ms + status.reveal_deadline_ms - status.now_ms - lead_ms
+        self._silent_validators = late_sums.find_silent_validators(attempt) if attempt else set()
         entries = [entry for task in self._pop_due_tasks() if (entry := self._plan_task(task))]
         entries += self._losses.plan_recovery(machine)
         if attempt and _is_wave_due(attempt, status):
             entries.append(CloseWave(self._number, attempt.waves.closed_count))
-        if attempt and is_estimate_due(attempt):
-            entries.append(EstimateWeights(self._number))
         expired_ms = clock_ms - round(1000 * LOG_TIMEOUT_S)
         entries = [item for item in entries if self._planned_ms.get(item, expired_ms) <= expired_ms]
         self._planned_ms.update(dict.fromkeys(entries, clock_ms))
@@ -110,11 +107,10 @@ class _RoundScheduler:
             case Vote() if attempt and task is not attempt.evaluation:
                 count = hedging.count_voters(task)
             case Sum():
-                count = hedging.count_sum_assignees(task)
-                if count and task.is_splittable and task.entry is None:
+                is_urgent = self._registry.clock_ms >= self._last_wave_ms
+                count = late_sums.count_assignees(task, self._silent_validators, is_urgent)
+                if count and task.is_splittable:
                     return ReissueTask(self._number, task.task_id)
-                if self._registry.clock_ms >= self._last_wave_ms:
-                    count = count or hedging.count_standby_assignees(task)
         if not count or task.draw_count == len(self._registry.keys):
             return None
         return AddAssignees(self._number, task.task_id, task.draw_count + count)
@@ -139,9 +135,6 @@ def _is_wave_due(attempt: Attempt, status: Status) -> bool:
     if statistics.median_low(context.backlog.end_ms) - context.registry.clock_ms > 2 * remaining_ms:
         return False  # the wave would end long after the deadline, and its sums add to the backlog
     age_ms = context.registry.clock_ms - waves.closed_ms
-    # With previews, the sums and backups of a later wave would compete for full links.
-    is_link_bound = has_previews(context.registry.parameters, context.registry.spec.value_count)
-    divisors = WAVE_DIVISORS[:1] if is_link_bound else WAVE_DIVISORS
     return remaining_ms > window_ms // (2 * WAVE_DIVISORS[-1]) and any(
-        remaining_ms <= window_ms // divisor < remaining_ms + age_ms for divisor in divisors
+        remaining_ms <= window_ms // divisor < remaining_ms + age_ms for divisor in WAVE_DIVISORS
     )

@@ -47,7 +47,7 @@ ArgumentTs = TypeVarTuple("ArgumentTs")
 
 # Training files below this share of a round's updates cost less whole than row by row.
 WHOLE_TRAINING_SET_DIVISOR = 4
-BASELINE_JOB_SIZE = 4  # sequences; scoring waits for at most one such job of the loss at step 0
+BASELINE_JOB_SIZE = 4  # sequences; scoring waits for at most one such job of a step's loss
 
 _logger = logging.getLogger(__name__)
 
@@ -69,9 +69,7 @@ class ValidatorRound:
         self._initial_token_count = context.threads.token_count
         self._group = asyncio.TaskGroup()
         self._has_previews = has_previews(opening.parameters, self.spec.value_count)
-        self._sums = SumComputer(
-            self.spec, self.downloads, self._group, has_previews=self._has_previews
-        )
+        self._sums = SumComputer(self.spec, self.downloads, self._group)
         self._measurer = self._create_measurer()
         self._scorer_task: asyncio.Task[None] | None = None
         self._tasks: dict[int, tuple[tasks.Task, asyncio.Task[None]]] = {}
@@ -288,7 +286,7 @@ class ValidatorRound:
                 )
             tokens = np.split(await batch, task.part_count)[task.part_index]
         count, priority = len(threads.executors), JobPriority.VOTE
-        if isinstance(task, tasks.StepTask) and not task.step:
+        if isinstance(task, tasks.StepTask):
             priority = JobPriority.BASELINE
             if not self._has_previews:  # each job merges the adapter, which is slow for a large one
                 count = max(count, len(tokens) // BASELINE_JOB_SIZE)

@@ -1,7 +1,6 @@
 """Computes the answers to sum tasks, and downloads their inputs as soon as they are announced."""
 
 import asyncio
-import contextlib
 from collections import defaultdict
 from typing import Any
 
@@ -13,14 +12,13 @@ from hearthline.protocol.arithmetic.merge import WeightedSum
 from hearthline.protocol.arithmetic.tensors import decode_sum, decode_update
 from hearthline.protocol.committees.tasks import SumInput, SumTask, UploadTask
 from hearthline.protocol.crypto import Digest
-from hearthline.protocol.genesis import BlobRef, ModelSpec
+from hearthline.protocol.genesis import ModelSpec
 from hearthline.validator.downloads import Downloads
 
 SumValues = NDArray[np.signedinteger[Any]]
 
-# Enough to fill an idle link. Previews, which the leaves wait for, use many more connections.
-MAX_UPDATE_DOWNLOADS = 3
-_TERMS_PER_BATCH = 8  # bounds the memory of the updates that are read from the disk
+MAX_UPDATE_DOWNLOADS = 6  # enough to fill a link, also from other sites
+MAX_HELD_SIZE = 3 * 2**29  # bytes of prefetched updates; further ones are read during their sum
 
 
 def list_sum_nodes(
@@ -29,7 +27,8 @@ def list_sum_nodes(
     """Return the storage nodes of which the nearest should get the answer to `task`."""
     if not isinstance(task, SumTask):
         return []
-    if task.part_length:  # the range sums wait for the node with the most such sums
+    is_whole = task.value_count == spec.value_count and not task.part_length
+    if task.part_length or not (is_whole or task.reissue_number):
         return storage.placement.select_by_index(task.sum_index)
     names = storage.rank_join_nodes(spec, round_number)[:JOIN_NODE_COUNT]
     if task.reissue_number and names:  # they may not reach each other, so each in turn gets all
@@ -40,27 +39,19 @@ def list_sum_nodes(
 class SumComputer:
     """Holds the inputs of each sum task from their announcement until the task ends."""
 
-    def __init__(
-        self, spec: ModelSpec, downloads: Downloads, group: asyncio.TaskGroup, *, has_previews: bool
-    ) -> None:
+    def __init__(self, spec: ModelSpec, downloads: Downloads, group: asyncio.TaskGroup) -> None:
         self._spec = spec
         self._downloads = downloads
         self._group = group
-        self._update_slots = asyncio.Semaphore(MAX_UPDATE_DOWNLOADS) if has_previews else None
-        self._fetches: dict[int, dict[Digest, tuple[BlobRef, asyncio.Task[SumValues | None]]]]
+        self._update_slots = asyncio.Semaphore(MAX_UPDATE_DOWNLOADS)
+        self._fetches: dict[int, dict[Digest, tuple[SumInput, asyncio.Task[SumValues]]]]
         self._fetches = defaultdict(dict)  # by task ID
 
-    def prefetch_input(self, task_id: int, item: SumInput) -> asyncio.Task[SumValues | None]:
-        """Return the download of `item`. An unfinished one restarts if `item` has other holders."""
-        fetches = self._fetches[task_id]
-        if item.blob.digest in fetches:
-            blob, fetch = fetches[item.blob.digest]
-            if blob == item.blob or fetch.done():
-                return fetch
-            fetch.cancel()
-        fetch = self._group.create_task(self._fetch_input(item))
-        fetches[item.blob.digest] = (item.blob, fetch)
-        return fetch
+    def prefetch_input(self, task_id: int, item: SumInput) -> None:
+        """Download `item` for task `task_id`, unless it is an update and the memory is full."""
+        is_known = item.blob.digest in self._fetches[task_id]
+        if is_known or item.sequence_count is None or self._has_room():
+            self._start_fetch(task_id, item)
 
     def release_inputs(self, task_id: int) -> None:
         """Stop the downloads for task `task_id`, and free their memory."""
@@ -69,36 +60,51 @@ class SumComputer:
 
     async def compute_sum(self, task: SumTask) -> SumValues:
         """Return the weighted sum of the inputs of `task`, which are added as they arrive."""
-        items, fetches = {item.blob.digest: item for item in task.inputs}, self._fetches
-        for digest in fetches[task.task_id].keys() - items.keys():
-            fetches[task.task_id].pop(digest)[1].cancel()
-        values = {digest: self.prefetch_input(task.task_id, item) for digest, item in items.items()}
-        total, pending = WeightedSum(task.value_count), set(values.values())
-        while pending:
-            done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            arrived = [item for item in task.inputs if values[item.blob.digest] in done]
-            for start in range(0, len(arrived), _TERMS_PER_BATCH):
-                terms = [
-                    (await self._read_input(item, values[item.blob.digest].result()), item.weight)
-                    for item in arrived[start : start + _TERMS_PER_BATCH]
-                ]
-                await asyncio.to_thread(total.add_terms, terms)
+        items: dict[Digest, list[SumInput]] = defaultdict(list)
+        for item in task.inputs:
+            items[item.blob.digest].append(item)
+        fetches = self._fetches[task.task_id]
+        for digest in fetches.keys() - items.keys():
+            fetches.pop(digest)[1].cancel()
+        for first, *_ in items.values():
+            self.prefetch_input(task.task_id, first)
+        total, deferred = WeightedSum(task.value_count), list(items.keys() - fetches.keys())
+        pending = {fetch: digest for digest, (_, fetch) in fetches.items()}
+        is_full = bool(deferred)
+        while pending or deferred:
+            while deferred and len(pending) < MAX_UPDATE_DOWNLOADS:
+                digest = deferred.pop()
+                pending[self._start_fetch(task.task_id, items[digest][0])] = digest
+            done, _ = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+            arrived = {pending.pop(fetch): fetch.result() for fetch in done}
+            terms = [(arrived[key], item.weight) for key in arrived for item in items[key]]
+            await asyncio.to_thread(total.add_terms, terms)
+            for digest in arrived if is_full else ():
+                del fetches[digest]
         return total.compute_values()
 
-    async def _read_input(self, item: SumInput, fetched: SumValues | None) -> SumValues:
-        if fetched is not None:
-            return fetched
-        assert item.sequence_count is not None
-        data = await self._downloads.fetch_update(item.blob)
-        return decode_update(self._spec, item.sequence_count, data)[0]
+    def _has_room(self) -> bool:
+        held = (fetch for fetches in self._fetches.values() for fetch in fetches.values())
+        return sum(other.value_count for other, _ in held) * 2 < MAX_HELD_SIZE
 
-    async def _fetch_input(self, item: SumInput) -> SumValues | None:
-        """Return the values of a sum. An update stays in the buffers, whose memory is bounded."""
+    def _start_fetch(self, task_id: int, item: SumInput) -> asyncio.Task[SumValues]:
+        """Return the download of `item`. An unfinished one restarts if `item` has other holders."""
+        fetches = self._fetches[task_id]
+        if item.blob.digest in fetches:
+            previous, fetch = fetches[item.blob.digest]
+            if previous.blob == item.blob or fetch.done():
+                return fetch
+            fetch.cancel()
+        fetch = self._group.create_task(self._fetch_input(item))
+        fetches[item.blob.digest] = (item, fetch)
+        return fetch
+
+    async def _fetch_input(self, item: SumInput) -> SumValues:
         downloads = self._downloads
         if item.sequence_count is not None:
-            async with self._update_slots or contextlib.nullcontext():
-                await downloads.fetch_update(item.blob)
-            return None
+            async with self._update_slots:
+                data = await downloads.fetch_blob(item.blob)
+            return decode_update(self._spec, item.sequence_count, data)[0]
         if item.part is None:
             return decode_sum(item.value_count, await downloads.fetch_blob(item.blob))
         data = await downloads.fetch_part(item.blob, item.part)

@@ -26,7 +26,7 @@ class JobPriority(enum.IntEnum):
     VOTE = 0
     SLICE = 1
     ARRIVAL = 2  # the row gradients of a revealed update
-    BASELINE = 3  # the loss at step 0, which is not needed until the mean exists
+    BASELINE = 3  # the loss of a step, which must not delay a report
     REPEAT = 4  # another validator's row check, for which no round waits long
     PRECOMPUTATION = 5
 

@@ -40,6 +40,7 @@ class Attempt:
         self.step_losses: tuple[tuple[int, int], ...] = ()
         self.has_all_reveals = False  # in closed waves
         self.audit_wait_ms = 0  # of the last leaf that waited for replays
+        self._replays = replays
         self._stage = RevealStage.OPEN
         self._step_search: StepSearch | None = None
         self._scored_ms: int | None = None
@@ -88,32 +89,26 @@ class Attempt:
     def add_update(self, update: RevealedUpdate) -> None:
         """Put `update` into the open wave."""
         assert not self.has_all_reveals
-        self.scores.add_update(update, self.waves.add_update(update))
+        self.waves.add_update(update)
+        self.scores.add_update(update)
 
     def close_wave(self) -> None:
         """Close the open wave, unless it is the last one that the seal needs."""
-        if self.waves.closed_count < MAX_WAVE_COUNT - 1 or self._stage is RevealStage.SEALED:
+        is_last = self.waves.closed_count >= MAX_WAVE_COUNT - 1
+        if self.waves.open_update_count and (not is_last or self._stage is RevealStage.SEALED):
             is_after_deadline = self._stage > RevealStage.OPEN
             self.waves.close_wave(is_after_deadline=is_after_deadline)
             self.merge.close_wave(is_after_deadline=is_after_deadline)
 
     def reissue_sum(self, task_id: int) -> None:
-        """Compute the sum `task_id` again. Any earlier result stays valid meanwhile."""
+        """Split the sum `task_id`, or compute it again. An earlier result stays valid meanwhile."""
         for item in [item for item in self.list_sums() if item.task_id == task_id and item.terms]:
-            if item.is_splittable and item.entry is None:
-                self.assigner.record_misses(item, self.context.registry.clock_ms)
+            if item.is_open and item.is_splittable:
                 self.merge.split_sum(item)
-            else:
+            elif item.entry or (item.is_open and not item.splits):
                 item.close_task()
                 item.open_task()
                 self._reissued_sums.append(item)
-
-    def estimate_weights(self) -> None:
-        """Sum the leaves with a quorum. Late members keep their grace, but lose their bundles."""
-        leaves = [leaf for leaf in self.waves.list_unlocked_leaves() if leaf.has_quorum]
-        self.assigner.mark_unreliable(item for leaf in leaves for item in leaf.awaited)
-        for leaf in leaves:
-            self.scores.start_provisional_sum(leaf, leaf.pop_estimates())
 
     def advance_tasks(self, stage: RevealStage, step_batch: BatchId | None) -> None:
         """Make every transition that the answers and the clock allow."""
@@ -129,8 +124,12 @@ class Attempt:
         self.has_all_reveals |= stage is RevealStage.SEALED and not self.waves.open_update_count
         self._score_leaves()
         finished, self.assigner.finished = self.assigner.finished, []
-        self.merge.advance_sums(finished, is_scored=self.is_scored)
-        if step_batch is not None and self.merge.total_weight:
+        # The mean and the step vote run on estimated weights, and only finality awaits the locks.
+        # Where replays or repeated checks decide the weights, a vote would delay those.
+        is_contested = self._replays.are_awaited or self.context.rules.is_training_open
+        may_vote = self.is_scored if is_contested else self.has_all_reveals
+        self.merge.advance_sums(finished, may_join=may_vote, are_weights_final=self.is_scored)
+        if step_batch is not None and self.merge.total_weight and (may_vote or self.updates):
             self._step_search = self._step_search or StepSearch(self.context, step_batch)
         if self._step_search is not None:
             self.step_losses = self._step_search.advance_votes(self.merge.mean)
@@ -156,10 +155,11 @@ class Attempt:
         if self._stage > RevealStage.OPEN:
             milestones |= self.waves.get_milestones() | {"scored": self.is_scored}
         milestones["last_early_range_summed"] = merge.early_result_count
-        if self.is_scored:
+        if self.has_all_reveals:
             milestones["leaves_summed"] = not merge.unfinished_bundle_count
-            milestones["ranges_summed"] = merge.inputs.total_weight == merge.total_weight
-            milestones["merged"] = merge.mean is not None or not merge.total_weight
+            is_empty = self.is_scored and not merge.total_weight
+            milestones["ranges_summed"] = bool(merge.inputs.total_weight) or is_empty
+            milestones["merged"] = merge.mean is not None or is_empty
             milestones["step_chosen"] = bool(self.step_losses)
         return milestones
 

@@ -18,7 +18,6 @@ from hearthline.protocol.committees.draws import Draws
 from hearthline.protocol.committees.entries import (
     AddAssignees,
     CloseWave,
-    EstimateWeights,
     ReissueTask,
     ReportEntry,
     RestartAttempt,
@@ -390,8 +389,6 @@ class Committees:
                 attempt.reissue_sum(entry.task_id)
             case CloseWave() if attempt and entry.wave_index == attempt.waves.closed_count:
                 self.close_wave()
-            case EstimateWeights() if attempt:
-                attempt.estimate_weights()
             case RestartAttempt() if attempt and entry.attempt_index == self.attempt_index:
                 # A restart must not discard a conflict, or results that storage may have used.
                 if attempt.waves.disputes.is_idle and not self.is_scored:

@@ -67,12 +67,6 @@ class CloseWave(LogEntry, frozen=True):
     wave_index: Count
 
 
-class EstimateWeights(LogEntry, frozen=True):
-    """The scheduler's request to sum unlocked leaves provisionally, without their late members."""
-
-    round_number: Count
-
-
 class RestartAttempt(LogEntry, frozen=True):
     """The scheduler's request to start again with the same committees, since gradients are lost."""
 
@@ -80,4 +74,4 @@ class RestartAttempt(LogEntry, frozen=True):
     attempt_index: Count
 
 
-SchedulerEntry = AddAssignees | ReissueTask | CloseWave | EstimateWeights | RestartAttempt
+SchedulerEntry = AddAssignees | ReissueTask | CloseWave | RestartAttempt

@@ -121,13 +121,12 @@ class Leaf(Agreement):
     def pop_estimates(self) -> list[MeasuredUpdate]:
         """Return the probable results of an unlocked leaf, if they may have changed.
 
-        That needs a quorum, unless backups are completing it. Only the suspension of a reporter
+        That needs two reporters without a conflict, or a quorum. Only the suspension of a reporter
         can change an exact value.
         """
-        reporters, start_ms = self.reports.keys() - self.registry.suspended, self.progress.start_ms
-        if self.results or not reporters or start_ms is None:
-            return []
-        if max(self.assigned_ms.values()) <= start_ms and not self.has_quorum:
+        reporters = self.reports.keys() - self.registry.suspended
+        is_agreed = len(reporters) > 1 and self._is_undisputed()
+        if self.results or not (is_agreed or self.has_quorum):
             return []
         if (count := len(self.reports) - len(reporters)) == self._estimated_count:
             return []

@@ -1,22 +1,25 @@
 """The sums from which storage nodes derive the round's mean update.
 
-One validator sums a *bundle* of updates. Range sums add the bundle sums of a wave, one task per
-range of coordinates, and their assignees download each input as soon as it is logged. Storage nodes
-add the range sums of all waves and divide by the total weight.
+One validator downloads a *bundle* of updates as they arrive, and sums it once their weights are
+estimated. Range sums add the bundle sums of a wave, one task per range of coordinates. Storage
+nodes add the range sums of all waves and divide by the total weight.
+
+No sum is ever withdrawn. If a weight changes after its sum has started, a later bundle has that
+update again, with the difference as its weight.
 """
 
-from collections.abc import Sequence
+import heapq
+from collections.abc import Iterable, Iterator, Sequence
 from dataclasses import dataclass, field
 
-from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.arithmetic.sketch import CHECKSUM_MODULUS
 from hearthline.protocol.committees.context import RevealedUpdate
 from hearthline.protocol.committees.entries import MeanEntry
 from hearthline.protocol.committees.input_digests import compute_mean_digest
 from hearthline.protocol.committees.messages import PART_ALIGNMENT
 from hearthline.protocol.committees.sums import (
+    MIN_BUNDLE_LENGTH,
     Cohort,
-    FileTerm,
     Sum,
     SumAssigner,
     SumLayout,
@@ -26,19 +29,16 @@ from hearthline.protocol.committees.sums import (
 from hearthline.protocol.committees.tasks import MeanInputs, SumInput
 from hearthline.protocol.genesis import BlobRef
 
-MAX_RANGE_COUNT = 20  # every bundle sum logs a digest and a checksum per range
-MAX_JOINED_VALUE_COUNT = 2**22  # that storage adds per wave, unless it has only one vector
+MAX_RANGE_COUNT = 40  # every bundle sum logs a digest and a checksum per range
+MAX_JOINED_VALUE_COUNT = 2**23  # that storage adds per wave, unless it has only one vector
 MIN_GROUP_SIZE = 64  # bundles per set of range sums, below which a further set saves no time
-# Assignees of a range sum, before and after the deadline. With 15% that never answer, one of 51
-# range sums has only such assignees in 2.5% of rounds.
-ASSIGNEE_COUNTS = (2, 4)
-# With previews, validators' links are the bottleneck, and redundancy costs more than replacement.
-PREVIEW_ASSIGNEE_COUNTS = (1, 2)
-# The last bundle sums of a group, up to this share of the validators in number, get several
-# assignees after the deadline: they have too few peers for a silent assignee to stand out.
-LAST_BUNDLE_DIVISOR = 50
-LAST_BUNDLE_ASSIGNEE_COUNT = 3
-MAX_SPLIT_COUNT = 6  # each further sum is another vector for the range sums to read
+MAX_BUNDLE_LENGTH = 64  # updates, unless every validator has a bundle in the wave
+MAX_BUNDLE_SIZE = 2**30  # bytes, likewise
+LINK_DIVISOR = 4  # a bundle is planned to take this share of `validator_bytes_per_s`
+MAX_QUEUE_MS = 800  # of a bundle's downloads at that rate, beyond which a further bundle opens
+# After the deadline, up to this many bundles of a wave get further assignees: they have too few
+# peers for a silent assignee to stand out.
+REDUNDANT_BUNDLE_COUNT = 8
 
 
 @dataclass(slots=True, eq=False)
@@ -47,25 +47,47 @@ class _Group:
 
     bundles: list["_Bundle"]
     range_sums: list[Sum]
-    unfinished: set["_Bundle"]
+    unfinished_count: int
 
 
 @dataclass(slots=True, eq=False)
 class _Bundle:
-    """A leaf's updates. With previews, it is the updates that one validator downloads whole."""
+    """The updates of one sum."""
 
-    cohort: Cohort
+    task: Sum
     updates: list[RevealedUpdate] = field(default_factory=list)
-    weights: dict[int, int] = field(default_factory=dict)  # by update index
-    final_indexes: set[int] = field(default_factory=set)  # of `weights`
-    downloader: int | None = None  # with previews
-    terms: list[FileTerm] | None = None
-    sums: list[Sum] = field(default_factory=list)  # several after a split
+    unweighted_count: int = 0  # of `updates`
     group: _Group | None = None  # set when the wave closes
+    results: list[Sum] | None = None  # `task`, or the sums into which it was split
 
 
-def _find_smallest(bundles: list[_Bundle]) -> _Bundle:
-    return min(bundles, key=lambda bundle: len(bundle.updates))
+@dataclass(slots=True)
+class _Wave:
+    """The bundles that take updates."""
+
+    cohort: Cohort = field(default_factory=Cohort)
+    bundles: list[_Bundle] = field(default_factory=list)
+    # A heap of (planned end of the downloads, index in `bundles`).
+    queue: list[tuple[float, int]] = field(default_factory=list)
+    downloaders: set[int] = field(default_factory=set)
+    exhausted_ms: int = -1  # when no further downloader was last found
+
+
+def _iterate_tree(task: Sum) -> Iterator[Sum]:
+    """Yield `task` and the sums into which it was split."""
+    yield task
+    for split in task.splits:
+        yield from _iterate_tree(split)
+
+
+def _list_results(task: Sum) -> list[Sum] | None:
+    """Return finished sums that together equal `task`, if there are any."""
+    if task.entry:
+        return [task]
+    results = [_list_results(split) for split in task.splits]
+    if not results or None in results:
+        return None
+    return [item for result in results for item in result or ()]
 
 
 class RangeMerge:
@@ -80,9 +102,7 @@ class RangeMerge:
         self._assigner = assigner
         self._registry = registry = assigner.registry
         self._value_count = count = registry.spec.value_count
-        self.has_previews = has_previews(registry.parameters, count)
-        self._assignee_counts = PREVIEW_ASSIGNEE_COUNTS if self.has_previews else ASSIGNEE_COUNTS
-        task_count = max(1, len(registry.keys) * 3 // 4 // self._assignee_counts[1])
+        task_count = max(1, len(registry.keys) * 3 // 4 // assigner.range_assignee_count)
         block_count = -(-count // (min(task_count, MAX_RANGE_COUNT) * PART_ALIGNMENT))
         self._part_length = length = block_count * PART_ALIGNMENT
         self._ranges = [
@@ -91,40 +111,46 @@ class RangeMerge:
         fan_in = min(registry.parameters.merge_fan_in, MAX_JOINED_VALUE_COUNT // count)
         self._joined_vector_count = max(1, fan_in)
         self._max_group_count = min(self._joined_vector_count, task_count // len(self._ranges))
+        size = registry.costs.update_size
+        self._max_length = max(MIN_BUNDLE_LENGTH, min(MAX_BUNDLE_LENGTH, MAX_BUNDLE_SIZE // size))
+        self._download_ms = registry.costs.estimate_transfer_ms(LINK_DIVISOR * size)
+        self._max_queue_ms = max(MAX_QUEUE_MS, (MIN_BUNDLE_LENGTH - 1) * self._download_ms)
         self._is_after_deadline = False  # when the last wave closed
-        self._cohort = Cohort()
+        self._wave = _Wave()
+        self._split_cohort = Cohort()
         self._early_cohorts: list[Cohort] = []
-        self._open_bundles: dict[int, _Bundle] = {}
-        self._update_bundles: dict[int, _Bundle] = {}  # by update index
+        # By update index: the latest weight, its part that is in started sums, and the bundle that
+        # will add the rest.
+        self._weights: dict[int, int] = {}
+        self._summed_weights: dict[int, int] = {}
+        self._pending_bundles: dict[int, _Bundle] = {}
         self._sum_bundles: dict[Sum, _Bundle] = {}
         self._range_sums: list[Sum] = []
         self._missing_checksum = 0  # of the weighted updates, less that of `inputs.sums`
         self._open_outputs: list[Sum] = []
-        self._downloaders: dict[_Bundle, int] = {}  # of unfinished bundles, with previews
-        self._checked_ms = 0  # when `_downloaders` were last checked
 
     @property
     def levels(self) -> list[list[Sum]]:
         """The sums of the bundles, and those of the ranges."""
-        return [list(self._sum_bundles), self._range_sums]
+        sums = [task for task in self._sum_bundles if task.is_open or task.entry]
+        return [sums, self._range_sums]
 
     @property
     def early_result_count(self) -> int:
         """The finished range sums of the waves that closed before the deadline."""
         return sum(len(cohort.latencies_ms) for cohort in self._early_cohorts)
 
-    def add_update(self, update: RevealedUpdate, leaf_index: int) -> None:
-        """Put `update` into a bundle, and withdraw the mean that lacks it."""
-        # With previews, a straggler joins a bundle of the wave that it missed, which saves a sum.
-        targets = self._list_unweighted_bundles() if self._is_after_deadline else []
-        may_join = len(targets) >= MAX_SPLIT_COUNT
-        bundle = _find_smallest(targets) if may_join else self._find_open_bundle(leaf_index)
-        self._append_update(bundle, update)
+    def add_update(self, update: RevealedUpdate) -> None:
+        """Put `update` into a bundle of the open wave, and withdraw the mean that lacks it."""
+        bundle = self._pending_bundles[update.update_index] = self._choose_bundle()
+        bundle.updates.append(update)
+        bundle.unweighted_count += update.update_index not in self._weights
+        bundle.task.announce_input(build_update_term(update, self._value_count, 1).source)
         self._publish_inputs(self.inputs.sums, 0)
 
     def has_update(self, update: RevealedUpdate) -> bool:
         """Return whether `update` has been added."""
-        return update.update_index in self._update_bundles
+        return update.update_index in self._weights or update.update_index in self._pending_bundles
 
     def close_sums(self) -> None:
         """Stop all work, since another merge replaces this one."""
@@ -133,9 +159,12 @@ class RangeMerge:
 
     def close_wave(self, *, is_after_deadline: bool) -> None:
         """Assign the range sums of the open wave."""
-        bundles, self._open_bundles, self._cohort = list(self._open_bundles.values()), {}, Cohort()
+        bundles, self._wave = self._wave.bundles, _Wave()
         self._is_after_deadline = is_after_deadline
-        count = self._assignee_counts[is_after_deadline]
+        if is_after_deadline and len(bundles) <= REDUNDANT_BUNDLE_COUNT:
+            for bundle in bundles:
+                bundle.task.extend_draws(self._assigner.standby_count + 1)
+        count = self._assigner.range_assignee_count // (1 if is_after_deadline else 2)
         ranges = self._ranges if len(bundles) > self._joined_vector_count else []
         group_count = min(self._max_group_count, -(-len(bundles) // MIN_GROUP_SIZE))
         cohort = Cohort()
@@ -143,61 +172,63 @@ class RangeMerge:
         for index in range(group_count):
             sums = [Sum(self._assigner, item, cohort, assignee_count=count) for item in ranges]
             members = bundles[index::group_count]
-            group = _Group(members, sums, set(members))
+            group = _Group(members, sums, len(members))
             self._range_sums += sums
             for bundle in members:
-                bundle.group = group
+                bundle.group, bundle.task.consumers = group, sums
+                part_length = self._part_length if sums else 0
+                bundle.task.layout = bundle.task.layout._replace(part_length=part_length)
+                self._start_bundle(bundle)
 
-    def set_weights(
-        self,
-        weights: Sequence[tuple[RevealedUpdate, int]],
-        reporters: Sequence[int],
-        awaited: Sequence[int],
-        *,
-        is_final: bool,
-    ) -> None:
-        """Sum the updates of a leaf, which its `reporters` and `awaited` assignees download.
-
-        A sum signs its weights and is judged against them. If they change, a new task replaces it.
-        """
-        if self.has_previews:
-            self._replace_downloaders()
-        bundles = [self._update_bundles[update.update_index] for update, _ in weights]
-        for bundle, (update, weight) in zip(bundles, weights, strict=True):
-            bundle.weights[update.update_index] = weight
-            if is_final:
-                bundle.final_indexes.add(update.update_index)
-                self.total_weight += weight
-                self._missing_checksum += update.checksum * weight
-        for bundle in dict.fromkeys(bundles):
-            if len(bundle.weights) == len(bundle.updates):
-                self._start_bundle_sum(bundle, reporters, awaited)
-                self._check_bundle(bundle)
+    def set_weights(self, weights: Iterable[tuple[RevealedUpdate, int]]) -> None:
+        """Give added updates their estimated or final weights."""
+        for update, weight in weights:
+            index = update.update_index
+            if weight == (previous_weight := self._weights.get(index)):
+                continue
+            self._weights[index] = weight
+            self.total_weight += weight - (previous_weight or 0)
+            self._missing_checksum += update.checksum * (weight - (previous_weight or 0))
+            if (bundle := self._pending_bundles.get(index)) is None:
+                self.add_update(update)
+            elif previous_weight is None:
+                bundle.unweighted_count -= 1
+                self._start_bundle(bundle)
 
     def split_sum(self, task: Sum) -> None:
-        """Divide the open sum `task` among several validators, since none has its inputs."""
-        if not self._move_updates(bundle := self._sum_bundles[task]):
-            self._close_bundle_sums(bundle)
-            count = min(MAX_SPLIT_COUNT, -(-len(task.terms) // 2))
-            for index in range(count):
-                validator = self._assigner.choose_downloader(self._downloaders.values())
-                self._open_bundle_sum(bundle, [validator]).set_terms(task.terms[index::count])
+        """Let several validators compete with the open sum `task`, each with some of its terms."""
+        self._assigner.mark_unreliable(task.awaited)
+        count = self._assigner.standby_count if self._is_after_deadline else 1
+        for terms in task.split_terms():
+            split = Sum(self._assigner, task.layout, self._split_cohort, assignee_count=count)
+            split.consumers, split.is_bundle = task.consumers, True
+            split.set_terms(terms)
+            task.splits.append(split)
+            self._sum_bundles[split] = self._sum_bundles[task]
 
-    def advance_sums(self, finished: Sequence[Sum], *, is_scored: bool) -> None:
-        """Pass the newly `finished` sums on to the range sums and to storage."""
+    def advance_sums(
+        self, finished: Sequence[Sum], *, may_join: bool, are_weights_final: bool
+    ) -> None:
+        """Pass the newly `finished` sums on to the range sums and to storage.
+
+        `may_join` requires that every update has been added, and that its wave has closed.
+        """
         for task in finished:
             if (bundle := self._sum_bundles.get(task)) is not None:
-                self._downloaders.pop(bundle, None)
                 for index, consumer in enumerate(task.consumers):
                     consumer.announce_input(SumTerm(task, index).build_input())
-                self._check_bundle(bundle)
+                self._collect_results(bundle)
+        # Only corrections follow the last update. Each wave of them is another vector to add.
+        is_idle = self.unfinished_bundle_count == len(self._wave.bundles)
+        if may_join and self._wave.bundles and (is_idle or are_weights_final):
+            self.close_wave(is_after_deadline=True)
         sums = self.inputs.sums
         for task in self._open_outputs:
             if task.entry:
                 sums += (SumTerm(task).build_input(),)
                 self._missing_checksum -= task.entry.checksum
         self._open_outputs = [task for task in self._open_outputs if not task.entry]
-        is_summed = is_scored and not (self.unfinished_bundle_count or self._open_outputs)
+        is_summed = may_join and not (self.unfinished_bundle_count or self._open_outputs)
         is_exact = self._missing_checksum % CHECKSUM_MODULUS == 0  # every update counts once
         self._publish_inputs(sums, self.total_weight if is_summed and is_exact else 0)
 
@@ -220,122 +251,77 @@ class RangeMerge:
         if not total_weight:
             self.mean = None
 
-    def _find_open_bundle(self, leaf_index: int) -> _Bundle:
-        key = self._assigner.choose_downloader() if self.has_previews else leaf_index
-        if (bundle := self._open_bundles.get(key)) is None:
-            bundle = self._open_bundles[key] = _Bundle(self._cohort)
-            self.unfinished_bundle_count += 1
-            if self.has_previews:
-                bundle.downloader = key
-                self._open_whole_sum(bundle, (), ())
+    def _choose_bundle(self) -> _Bundle:
+        """Return the bundle with the shortest queue, or a new one if all queues are long.
+
+        Each bundle's sum has twice the bytes of an update, so a wave has as few as its rate allows.
+        """
+        wave, clock_ms = self._wave, self._registry.clock_ms
+        is_busy = not wave.queue or wave.queue[0][0] > clock_ms + self._max_queue_ms
+        if is_busy and wave.exhausted_ms < clock_ms and (bundle := self._open_bundle()):
+            heapq.heappush(wave.queue, (clock_ms, len(wave.bundles)))
+            wave.bundles.append(bundle)
+        end_ms, index = wave.queue[0]
+        bundle, end_ms = wave.bundles[index], max(end_ms, clock_ms) + self._download_ms
+        if len(bundle.updates) + 1 == self._max_length:
+            end_ms += 2**40  # so it gets more only once all bundles are full
+        heapq.heapreplace(wave.queue, (end_ms, index))
         return bundle
 
-    def _list_unweighted_bundles(self) -> list[_Bundle]:
-        """Return the bundles of reliable downloaders that can still take updates."""
-        return [
-            bundle
-            for bundle, validator in self._downloaders.items()
-            if bundle.terms is None and self._assigner.is_reliable(validator)
-        ]
+    def _open_bundle(self) -> _Bundle | None:
+        """Return None if each suitable validator has a bundle in the open wave."""
+        assigner, wave = self._assigner, self._wave
+        downloader = assigner.choose_downloader(wave.downloaders)
+        if downloader is None and wave.bundles:
+            wave.exhausted_ms = self._registry.clock_ms
+            return None
+        task = Sum(assigner, SumLayout(0, self._value_count), wave.cohort, downloader)
+        task.is_bundle = True
+        wave.downloaders.update(task.assigned_ms)
+        self._sum_bundles[task] = bundle = _Bundle(task)
+        self.unfinished_bundle_count += 1
+        return bundle
 
-    def _append_update(self, bundle: _Bundle, update: RevealedUpdate) -> None:
-        bundle.updates.append(update)
-        self._update_bundles[update.update_index] = bundle
-        for task in bundle.sums:
-            task.announce_input(build_update_term(update, self._value_count, 1).source)
-
-    def _replace_downloaders(self) -> None:
-        """Move the updates of unreliable validators, while other bundles can still take them."""
-        if self._checked_ms < self._registry.clock_ms:
-            self._checked_ms = self._registry.clock_ms
-            for bundle, validator in list(self._downloaders.items()):
-                if not (self._assigner.is_reliable(validator) or bundle.sums[0].entry):
-                    self._move_updates(bundle)
-
-    def _move_updates(self, bundle: _Bundle) -> bool:
-        """Move the updates of `bundle` to those without weights, if there are enough of them."""
-        targets = [item for item in self._list_unweighted_bundles() if item is not bundle]
-        if bundle.group is None or len(targets) < MAX_SPLIT_COUNT:
-            return False
+    def _start_bundle(self, bundle: _Bundle) -> None:
+        """Publish the sum of `bundle`, if its wave has closed and all its weights are known."""
+        if bundle.group is None or bundle.unweighted_count:
+            return
+        terms = []
         for update in bundle.updates:
-            index = update.update_index
-            if index not in bundle.final_indexes or bundle.weights[index]:
-                target = _find_smallest(targets)
-                self._append_update(target, update)
-                target.final_indexes |= bundle.final_indexes & {index}
-                if index in bundle.weights:
-                    target.weights[index] = bundle.weights[index]
-        self._close_bundle_sums(bundle)
-        bundle.updates, bundle.final_indexes = [], set()
-        self._check_bundle(bundle)
-        return True
-
-    def _open_whole_sum(
-        self, bundle: _Bundle, reporters: Sequence[int], awaited: Sequence[int]
-    ) -> Sum:
-        """Open a sum of all of `bundle`, for the validators that download its updates."""
-        if bundle.downloader is None:
-            return self._open_bundle_sum(bundle, reporters, awaited)
-        self._downloaders[bundle] = bundle.downloader
-        task = self._open_bundle_sum(bundle, [bundle.downloader])
-        task.is_splittable = True
-        return task
-
-    def _open_bundle_sum(
-        self, bundle: _Bundle, holders: Sequence[int], spare_holders: Sequence[int] = ()
-    ) -> Sum:
-        layout, group = SumLayout(0, self._value_count), bundle.group
-        is_last = group and LAST_BUNDLE_DIVISOR * len(group.unfinished) <= len(self._registry.keys)
-        is_critical = is_last and self._is_after_deadline and not self.has_previews
-        count = LAST_BUNDLE_ASSIGNEE_COUNT if is_critical else 1
-        task = Sum(self._assigner, layout, bundle.cohort, holders, spare_holders, count)
-        bundle.sums.append(task)
-        self._sum_bundles[task] = bundle
-        self._connect_sum(task, bundle.group)
-        return task
-
-    def _connect_sum(self, task: Sum, group: _Group | None) -> None:
-        if group is not None and group.range_sums:
-            task.consumers = group.range_sums
-            task.layout = task.layout._replace(part_length=self._part_length)
-
-    def _close_bundle_sums(self, bundle: _Bundle) -> None:
-        self._downloaders.pop(bundle, None)
-        while bundle.sums:
-            task = bundle.sums.pop()
-            task.close_task()
-            task.consumers = ()
-            del self._sum_bundles[task]
-
-    def _start_bundle_sum(
-        self, bundle: _Bundle, reporters: Sequence[int], awaited: Sequence[int]
-    ) -> None:
-        terms = [
-            build_update_term(update, self._value_count, weight)
-            for update in bundle.updates
-            if (weight := bundle.weights[update.update_index])
-        ]
-        if terms == bundle.terms:
-            return
-        if bundle.terms or not terms:
-            self._close_bundle_sums(bundle)
-        bundle.terms = terms
+            weight = self._weights[index := update.update_index]
+            if difference := weight - self._summed_weights.get(index, 0):
+                terms.append(build_update_term(update, self._value_count, difference))
+            self._summed_weights[index] = weight
+            del self._pending_bundles[index]
         if terms:
-            (task,) = bundle.sums or [self._open_whole_sum(bundle, reporters, awaited)]
-            self._connect_sum(task, bundle.group)
-            task.set_terms(terms)
+            bundle.task.set_terms(terms)
+        else:
+            self._finish_bundle(bundle, [])
 
-    def _check_bundle(self, bundle: _Bundle) -> None:
-        """Once the last bundle of a group has its final sums, complete the group's range sums."""
-        group, is_final = bundle.group, len(bundle.final_indexes) == len(bundle.updates)
+    def _collect_results(self, bundle: _Bundle) -> None:
+        if bundle.results is not None:
+            return
+        for task in _iterate_tree(bundle.task):
+            if task.splits and _list_results(task) is not None:
+                for item in _iterate_tree(task):
+                    if item.entry is None:
+                        item.close_task()
+        if (results := _list_results(bundle.task)) is not None:
+            self._finish_bundle(bundle, results)
+
+    def _finish_bundle(self, bundle: _Bundle, results: list[Sum]) -> None:
+        """Once the last bundle of a group has its sums, complete the group's range sums."""
+        group, bundle.results = bundle.group, results
         assert group is not None
-        if not (is_final and bundle in group.unfinished and all(t.entry for t in bundle.sums)):
-            return
-        group.unfinished.remove(bundle)
+        for task in _iterate_tree(bundle.task):
+            if task not in results:
+                task.close_task()
+                task.consumers = ()
         self.unfinished_bundle_count -= 1
-        if group.unfinished:
+        group.unfinished_count -= 1
+        if group.unfinished_count:
             return
-        sums = [task for item in group.bundles for task in item.sums]
+        sums = [task for item in group.bundles for task in item.results or ()]
         for index, task in enumerate(group.range_sums):
             if sums:
                 task.set_terms([SumTerm(item, index) for item in sums])

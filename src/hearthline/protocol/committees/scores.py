@@ -64,10 +64,10 @@ class Scores:
         """Whether a repeated row check can still change the pay of a scored update."""
         return any(checks.is_open for _, checks in self._accused_leaves.values())
 
-    def add_update(self, update: RevealedUpdate, leaf: Leaf) -> None:
+    def add_update(self, update: RevealedUpdate) -> None:
         """Put `update` into the merge, unless it cannot get weight."""
         if self._replays.may_get_weight(update):
-            self.merge.add_update(update, leaf.leaf_index)
+            self.merge.add_update(update)
 
     def advance_scores(self, advanced_leaves: list[Leaf], *, is_after_deadline: bool) -> None:
         """Score the locked leaves that wait for nothing, and start the sums of the others."""
@@ -83,28 +83,23 @@ class Scores:
                 self._finish_leaf(leaf)
             elif leaf not in self.waiting_ms:  # the wait rarely changes a weight
                 self.waiting_ms[leaf] = clock_ms
-                self.start_provisional_sum(leaf, leaf.results)
+                self._estimate_weights(leaf.results)
         self._apply_repeats()
-        # With previews, a sum spans many leaves, so it waits for `Attempt.estimate_weights`.
-        if is_after_deadline and not self.merge.has_previews:
-            for leaf in advanced_leaves:
-                self.start_provisional_sum(leaf, leaf.pop_estimates())
+        for leaf in advanced_leaves:
+            self._estimate_weights(leaf.pop_estimates())
 
     def finish_scores(self) -> None:
         """Decide the certification, once every reveal is scored."""
         self._replays.finish_certification()
         self._apply_fallback()
 
-    def start_provisional_sum(self, leaf: Leaf, results: list[MeasuredUpdate]) -> None:
-        """Sum `leaf` under the weights that `results` will probably get."""
-        weights = [
+    def _estimate_weights(self, results: list[MeasuredUpdate]) -> None:
+        """Give the merge the weights that `results` will probably get."""
+        self.merge.set_weights(
             (item.update, self._score_update(item, {}, ()).result.weight)
             for item in results
             if self.merge.has_update(item.update)
-        ]
-        if weights:
-            reporters = sorted(leaf.reports.keys() - self._context.registry.suspended)
-            self.merge.set_weights(weights, reporters, sorted(leaf.awaited), is_final=False)
+        )
 
     def _must_wait(self, leaf: Leaf, wait_ms: int) -> bool:
         """A leaf waits for the votes of a covered round, or for contested screening if open."""
@@ -131,7 +126,7 @@ class Scores:
             self._accused_leaves[leaf.leaf_index] = (leaf, leaf.failed_checks)
         self._score_leaf(leaf)
         if self._update_excess_limits(leaf):
-            self._replace_merge()
+            self._rescore_leaves()
         else:
             self._fix_weights(leaf)
 
@@ -197,7 +192,7 @@ class Scores:
     def _fix_weights(self, leaf: Leaf) -> None:
         updates = filter(self.merge.has_update, leaf.updates)
         weights = [(item, self.updates[item.update_index].result.weight) for item in updates]
-        self.merge.set_weights(weights, leaf.counted, (), is_final=True)
+        self.merge.set_weights(weights)
 
     def _apply_repeats(self) -> None:
         """Score the leaves again whose false rows an answer or a penalty may have changed."""
@@ -217,20 +212,20 @@ class Scores:
         if not self._is_certified or self._replays.fallback_reason is None:
             return
         self._is_certified = False
-        self._replace_merge()
-
-    def _replace_merge(self) -> None:
         self.merge.close_sums()
         self.merge = RangeMerge(self._assigner, self.merge.inputs.version + 1)
         leaves = self._waves.leaves
         self._add_leaves([leaf for leaf in leaves if leaf.progress.start_ms is not None])
         self.merge.close_wave(is_after_deadline=self._is_after_deadline)
+        self._rescore_leaves()
+        self._add_leaves([leaf for leaf in leaves if leaf.progress.start_ms is None])
+
+    def _rescore_leaves(self) -> None:
         for leaf in self._scored_leaves:
             self._score_leaf(leaf)
             self._fix_weights(leaf)
-        self._add_leaves([leaf for leaf in leaves if leaf.progress.start_ms is None])
 
     def _add_leaves(self, leaves: list[Leaf]) -> None:
         for leaf in leaves:
             for update in leaf.updates:
-                self.add_update(update, leaf)
+                self.add_update(update)

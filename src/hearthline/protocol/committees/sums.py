@@ -3,7 +3,7 @@
 import bisect
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Container, Iterable, Iterator, Sequence, Set
+from collections.abc import Callable, Container, Iterable, Iterator, Sequence, Set
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
@@ -17,6 +17,10 @@ from hearthline.protocol.committees.input_digests import build_claim, compute_su
 from hearthline.protocol.committees.messages import Report, SumClaim
 from hearthline.protocol.committees.registry import OpenTask, TaskRegistry
 from hearthline.protocol.committees.tasks import SumInput, SumInputAnnounced, SumTask
+
+LARGE_UPDATE_SIZE = 2**23  # from which a further assignee costs more time than a replacement
+MIN_BUNDLE_LENGTH = 4  # updates; the sum of fewer has about as many bytes as they do
+MAX_SPLIT_COUNT = 6  # each further sum is another vector for the range sums to read
 
 
 class FileTerm(msgspec.Struct, frozen=True, gc=False):
@@ -89,8 +93,12 @@ class SumAssigner:
         # Consecutive validators share a task, so colluders must not be able to choose the order.
         self._order = draws.sum_order
         self._balances: Counter[int] = Counter()  # uploaded minus missed sums
-        self._holder_counts: Counter[int] = Counter()
-        self._cursor = self._download_cursor = 0
+        self._cursor = 0
+        is_large = registry.costs.update_size >= LARGE_UPDATE_SIZE
+        # The reliable assignees of a sum that the round waits for, and those that a range sum gets
+        # after the deadline. With 15% that never answer, one of 51 ranges has only such assignees
+        # in 2.5% of rounds.
+        self.standby_count, self.range_assignee_count = (1, 2) if is_large else (2, 4)
         self._reissue_times_ms: set[int] = set()
 
     def record_reissue(self) -> int:
@@ -100,42 +108,32 @@ class SumAssigner:
 
     def is_reliable(self, validator: int) -> bool:
         """Return whether `validator` answers, and has missed no more sums than it uploaded."""
+        has_answered = self.registry.statistics[validator].last_answer_ms is not None
+        return has_answered and not self.has_failed(validator)
+
+    def has_failed(self, validator: int) -> bool:
+        """Return whether `validator` is suspended, or has missed a report or too many sums."""
         registry = self.registry
-        is_excluded = validator in registry.unresponsive or validator in registry.suspended
-        has_answered = registry.statistics[validator].last_answer_ms is not None
-        return has_answered and not is_excluded and self._balances[validator] >= 0
+        if validator in registry.unresponsive or validator in registry.suspended:
+            return True
+        statistics = registry.statistics[validator]
+        is_absent = statistics.last_answer_ms is None and statistics.missed_count > 0
+        return is_absent or self._balances[validator] < 0
 
-    def iterate_validators(
-        self, holders: Sequence[int], spare_holders: Sequence[int]
-    ) -> Iterator[int]:
-        """Yield the validators that have the inputs already, then reliable ones, then all."""
-        registry = self.registry
-        candidates = [*holders, *filter(self.is_reliable, spare_holders)]
-        drawn = set(candidates)
+    def iterate_validators(self, first: int | None) -> Iterator[int]:
+        """Yield `first`, then the reliable validators, then all others."""
+        drawn = set() if first is None else {first}
+        yield from tuple(drawn)
+        for is_suitable in (self.is_reliable, lambda _: True):
+            while (validator := self._find_next(drawn, is_suitable)) is not None:
+                drawn.add(validator)
+                yield validator
 
-        def rank_holder(holder: int) -> tuple[int, ...]:
-            return self._balances[holder] < 0, holder not in holders, self._holder_counts[holder]
-
-        for holder in sorted(candidates, key=rank_holder):
-            self._holder_counts[holder] += 1
-            yield holder
-        for must_be_reliable in (True, False):
-            start = self._cursor
-            for offset in range(len(registry.keys)):
-                validator = self._order[index := (start + offset) % len(registry.keys)]
-                if validator not in drawn and self.is_reliable(validator) >= must_be_reliable:
-                    drawn.add(validator)
-                    self._cursor = index + 1
-                    yield validator
-
-    def choose_downloader(self, excluded: Container[int] = ()) -> int:
-        """Return the next reliable validator of a rotation outside `excluded`, if there is one."""
-        for _ in range(len(self._order) + 1):
-            self._download_cursor = (self._download_cursor + 1) % len(self._order)
-            validator = self._order[self._download_cursor]
-            if self.is_reliable(validator) and validator not in excluded:
-                break
-        return validator
+    def choose_downloader(self, excluded: Container[int]) -> int | None:
+        """Return the next validator outside `excluded` that has not failed, if there is one."""
+        if (validator := self._find_next(excluded, self.is_reliable)) is not None:
+            return validator
+        return self._find_next(excluded, lambda item: not self.has_failed(item))
 
     def record_result(self, task: "Sum", author: int, holders: Sequence[str]) -> None:
         """Note that `author` finished `task`, which its earlier assignees have therefore missed."""
@@ -144,18 +142,24 @@ class SumAssigner:
         for name in holders:
             self.stored[name].append(task)
         self._balances[author] += 1
-        self.record_misses(task, task.assigned_ms[author])
+        for validator in task.awaited:
+            self._balances[validator] -= task.assigned_ms[validator] < task.assigned_ms[author]
 
     def mark_unreliable(self, validators: Iterable[int]) -> None:
         """Prefer other validators to each of `validators`, until it uploads a sum."""
         for validator in validators:
             self._balances[validator] = -1
 
-    def record_misses(self, task: "Sum", before_ms: int) -> None:
-        """Count a miss for each awaited validator that got `task` before `before_ms`."""
-        for validator in (v for v in task.awaited if task.assigned_ms[v] < before_ms):
-            # A whole bundle is too costly to miss twice.
-            self._balances[validator] = -1 if task.is_splittable else self._balances[validator] - 1
+    def _find_next(
+        self, excluded: Container[int], is_suitable: Callable[[int], bool]
+    ) -> int | None:
+        """Advance the rotation of all validators to a suitable one."""
+        for offset in range(len(self._order)):
+            validator = self._order[index := (self._cursor + offset) % len(self._order)]
+            if validator not in excluded and is_suitable(validator):
+                self._cursor = index + 1
+                return validator
+        return None
 
 
 class Sum(OpenTask):
@@ -169,27 +173,37 @@ class Sum(OpenTask):
         assigner: SumAssigner,
         layout: SumLayout,
         cohort: Cohort | None = None,
-        holders: Sequence[int] = (),
-        spare_holders: Sequence[int] = (),
+        first_assignee: int | None = None,
         assignee_count: int = 1,
     ) -> None:
         self.assigner = assigner
         self.layout = layout
         self.cohort = cohort or Cohort()
-        self.holders = holders
-        self.spare_holders = spare_holders
         self.terms: Sequence[FileTerm | SumTerm] = ()
         self.consumers: Sequence[Sum] = ()  # of the result's parts
-        self.is_splittable = False
+        self.splits: list[Sum] = []  # which together compete with this sum
+        self.is_bundle = False
         self.entry: SumEntry | None = None  # stays set while a lost result is recomputed
         self.entry_ms = 0
+        self._first_assignee = first_assignee
         self._assignee_count = assignee_count
         self._announced: list[SumInput] = []
         self.open_task()
 
+    @property
+    def is_splittable(self) -> bool:
+        """Whether a replacement should be several sums, rather than a further assignee."""
+        is_first = self.entry is None and not self.splits
+        return self.is_bundle and is_first and len(self.terms) > MIN_BUNDLE_LENGTH
+
+    def split_terms(self) -> list[Sequence[FileTerm | SumTerm]]:
+        """Return the terms of each sum into which this one can be split."""
+        count = min(MAX_SPLIT_COUNT, -(-len(self.terms) // MIN_BUNDLE_LENGTH))
+        return [self.terms[index::count] for index in range(count)]
+
     def open_task(self) -> None:
         """Open the task under a new ID."""
-        order = self.assigner.iterate_validators(self.holders, self.spare_holders)
+        order = self.assigner.iterate_validators(self._first_assignee)
         super().__init__(self.assigner.registry, order)
         self.cohort.open_count += bool(self.terms)
         self._index = next(self.assigner.sum_indexes)
@@ -228,8 +242,8 @@ class Sum(OpenTask):
             self.registry.publish_event(self.awaited, self.task)
 
     def count_missing(self, absent: Set[int]) -> int:
-        """One assignee suffices."""
-        return 0 if self.awaited - absent else 1
+        """One assignee suffices. The scheduler splits a long sum that has none."""
+        return 0 if self.awaited - absent or self.is_splittable or self.splits else 1
 
     def publish_assignment(self, validator: int) -> None:
         """Publish the task with its current inputs, or those that are announced."""

@@ -47,8 +47,8 @@ class Waves:
         """Return the unlocked leaves of the closed waves, oldest wave first."""
         return [leaf for leaves in self._unlocked_leaves.values() for leaf in leaves.values()]
 
-    def add_update(self, update: RevealedUpdate) -> Leaf:
-        """Add `update` to its committee's leaf in the open wave, and return that leaf."""
+    def add_update(self, update: RevealedUpdate) -> None:
+        """Add `update` to its committee's leaf in the open wave."""
         index = self._context.draws.committee_indexes[update.update_index]
         if index not in self._filling_leaves or self._is_full(self._filling_leaves[index]):
             leaf = Leaf(self._context, self.disputes, self._progress, len(self.leaves), index)
@@ -56,7 +56,6 @@ class Waves:
             self.leaves.append(leaf)
         self._filling_leaves[index].add_update(update)
         self.open_update_count += 1
-        return self._filling_leaves[index]
 
     def close_wave(self, *, is_after_deadline: bool = False) -> None:
         """Request the reports on the open wave, if it has updates, and open the next."""

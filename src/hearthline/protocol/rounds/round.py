@@ -5,7 +5,6 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.batch_usage import sort_round_batches
 from hearthline.protocol.committees.attempt import RevealStage
 from hearthline.protocol.committees.committees import ClosedCommits, Committees, RevealedUpdate
@@ -47,7 +46,6 @@ OVERDUE_TIMEOUT_FACTOR = 10  # task timeouts without progress after which a roun
 MAX_OVERDUE_DELAY_COUNT = 10  # such timeouts after the windows, in which progress still counts
 # After the deadline, a wave closes whenever the draining storage nodes have fallen to this share.
 STRAGGLER_DIVISOR = 5
-PREVIEW_STRAGGLER_DIVISOR = 50  # the sums of further waves would compete for full links
 _PROGRESS_INTERVAL_MS = 1000  # between two counts of the finished work, which take linear time
 
 
@@ -324,14 +322,11 @@ class Round:
         if self._pool.time_ms <= deadline_ms or not may_score:
             return
         draining = set(self.windows.list_draining_nodes()) - self._list_silent_nodes()
-        parameters, stage = self.opening.parameters, self.committees.reveal_stage
-        is_link_bound = has_previews(parameters, self._spec.value_count)
-        divisor = PREVIEW_STRAGGLER_DIVISOR if is_link_bound else STRAGGLER_DIVISOR
-        if stage is RevealStage.OPEN:
-            if len(draining) > len(storage.nodes) // divisor and not is_overdue:
+        if self.committees.reveal_stage is RevealStage.OPEN:
+            if len(draining) > len(storage.nodes) // STRAGGLER_DIVISOR and not is_overdue:
                 return
             self._draining_count = len(draining)
-        elif 0 < len(draining) <= self._draining_count // divisor:
+        elif 0 < len(draining) <= self._draining_count // STRAGGLER_DIVISOR:
             self._draining_count = len(draining)
             self.committees.close_wave()
         self.committees.reveal_stage = RevealStage.DRAINING  # the mean and step wait for the seal
