@@ -19,8 +19,7 @@
   Each run with the fix named the node. At 0.5 Mbit/s, a lost reveal's worker left the node only 3 s after its start, when the deadline had passed.
 - **Also:** In one run at 0.5 Mbit/s, an alert named a healthy node as cut from the slow one. Cuts with a node that is marked slow are no longer shown.
 - **At 8 Mbit/s in `benchmarks.fault_table`:** 3.9, 2.1 and 2.3 s in all, against 0.8-1.0 s in their first rounds, and no reveal was refused. Those runs did not alternate with the earlier code.
-- **Open:** In one of those three, the node lost its mark for 11 s and for 2 s in the next round, and an alert meanwhile named a healthy node as cut from it. The cause was not traced.
-  A probe that lags while its observer's downlink is busy clears the mark, which may explain it.
+- **Later:** In one of those three, the node lost its mark for 11 s and for 2 s in the next round, and an alert meanwhile named a healthy node as cut from it. See [the false alerts](alerts-name-healthy-nodes.md).
 - **Risk:** A process that stalls between the headers and the body now shows a lag. Beside twelve busy loops on three cores, none of 458 probes lagged, and no storage node was named.
   That run did show one coordinator as down, in a round in which the log stalled.
 - **Tests:** `tests/storage/test_link_probes.py::test_headers_of_a_probe_are_written_before_its_body` and `::test_source_is_slow_although_its_full_link_also_delays_the_headers`,

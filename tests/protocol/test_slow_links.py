@@ -8,7 +8,7 @@ from hearthline.coordinator.alerts import list_errors
 from hearthline.protocol.committees.entries import CloseWave, MeanEntry
 from hearthline.protocol.entries import ReportEntry, SlowLinksEntry
 from hearthline.protocol.genesis import StorageNode
-from hearthline.protocol.rounds.slow_links import REPORT_LIFETIME_MS, SlowLinks
+from hearthline.protocol.rounds.slow_links import CUT_DELAY_MS, REPORT_LIFETIME_MS, SlowLinks
 from tests.support.committees import finish_round, list_entries, run_until
 from tests.support.simulation import MANY_SUMS, apply_entry, create_pool
 
@@ -91,6 +91,9 @@ def test_delayed_round_names_the_storage_fault_instead_of_the_validators(entry, 
 
     run_until(pool, lambda: "validators have not answered" in describe_errors())
     apply_entry(pool.machine, entry)
+    assert "validators have not answered" not in describe_errors()
+    end_ms = pool.machine.time_ms + CUT_DELAY_MS * bool(entry.cut_peers)
+    run_until(pool, lambda: pool.machine.time_ms >= end_ms)
     assert expected in describe_errors()
     assert "validators have not answered" not in describe_errors()
 
@@ -108,7 +111,7 @@ def test_cut_names_its_sites_or_within_a_site_its_nodes():
     nodes = tuple(StorageNode(name, "http://node", site=name[0]) for name in ("a0", "a1", "b0"))
     for name, cut_peers in (("a0", ("b0", "a1", "c0")), ("b0", ("a0", "a1")), ("c0", ("a0",))):
         links.process_report(SlowLinksEntry(name, (), cut_peers=cut_peers), 0)
-    assert links.list_cuts(nodes, 0) == [("a", "b"), ("a0", "a1")]
+    assert links.list_cuts(nodes, CUT_DELAY_MS) == [("a", "b"), ("a0", "a1")]
     assert links.get_slow_nodes(nodes, 0) == ()
     assert links.list_cuts(nodes, REPORT_LIFETIME_MS) == []
 
@@ -118,4 +121,15 @@ def test_timeouts_with_a_slow_node_name_no_healthy_peer_as_cut():
     links.process_report(SlowLinksEntry("a", ("b", "c"), cut_peers=("b",)), 0)
     links.process_report(SlowLinksEntry("b", (), cut_peers=("a", "c")), 0)
     assert links.get_slow_nodes(nodes, 0) == ("a",)
-    assert links.list_cuts(nodes, 0) == [("b", "c")]
+    assert links.list_cuts(nodes, CUT_DELAY_MS) == [("b", "c")]
+
+
+def test_cut_is_named_only_after_the_probes_had_time_to_find_a_slow_node():
+    links, nodes = SlowLinks(), tuple(StorageNode(name, "http://node") for name in "abc")
+    links.process_report(SlowLinksEntry("a", (), cut_peers=("b",)), 0)
+    links.process_report(SlowLinksEntry("a", (), cut_peers=("b", "c")), 5000)
+    assert links.list_cuts(nodes, CUT_DELAY_MS - 1) == []
+    assert links.list_cuts(nodes, CUT_DELAY_MS) == [("a", "b")]
+    links.process_report(SlowLinksEntry("a", ()), CUT_DELAY_MS)
+    links.process_report(SlowLinksEntry("a", (), cut_peers=("b",)), CUT_DELAY_MS)
+    assert links.list_cuts(nodes, CUT_DELAY_MS) == []

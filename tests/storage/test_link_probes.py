@@ -8,14 +8,17 @@ from types import SimpleNamespace
 import pytest
 from aiohttp.base_protocol import BaseProtocol
 from aiohttp.http import StreamWriter
-from aiohttp.test_utils import make_mocked_request
+from aiohttp.test_utils import make_mocked_request, unused_port
+from msgspec.structs import replace
+from yarl import URL
 
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.placement import Placement
-from hearthline.storage import link_probes
+from hearthline.storage import link_probes, timing
 from tests.support.refusals import get_refusal_code
 from tests.support.storage_cluster import run_proxied_cluster, wait_until
+from tests.support.tcp_proxy import TcpProxy
 
 
 async def test_pool_names_and_avoids_a_slow_node_until_it_recovers(proxied_cluster):
@@ -63,6 +66,23 @@ async def test_congested_links_let_only_an_early_upload_end_past_the_deadline(tm
         await early_upload
         assert await late_upload == "reveal_late"
         assert (await cluster.finish_round()).reveal_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only peers probe a node")
+async def test_pool_names_a_node_that_is_slow_only_towards_workers(cluster):
+    await cluster.open_reveal_window(0)
+    (node, *others), port = cluster.pool.config.storage_nodes, unused_port()
+    async with TcpProxy(port, URL(node.url).port) as proxy:
+        proxy.bytes_per_s = 10_000
+        for _ in range(5):
+            home = await cluster.create_home()
+            home.set_nodes([replace(node, url=f"http://127.0.0.1:{port}"), *others])
+            home.set_home(node.name)
+            status = await home.get_status()
+            await home.fetch_relayed_blob(status.model)
+        end_ms = status.now_ms + 2000 * timing.LINK_PROBE_INTERVAL_S
+        status = await cluster.wait_for_status(lambda status: status.now_ms > end_ms)
+    assert status.slow_storage_nodes == (node.name,)
 
 
 def test_each_live_node_has_two_observers_on_other_hosts():
@@ -130,3 +150,21 @@ async def test_source_is_slow_although_its_full_link_also_delays_the_headers(mon
     monitor = link_probes.LinkMonitor(context, None, None)
     monitor._latencies_s["storage-1"] = 0.0
     assert (await monitor._find_lag("storage-1")).is_link_idle
+
+
+@pytest.mark.parametrize("is_known", [False, True])
+async def test_lag_on_a_busy_downlink_neither_accuses_nor_clears_a_source(monkeypatch, is_known):
+    @contextlib.asynccontextmanager
+    async def open_response(*arguments):
+        yield SimpleNamespace(read=asyncio.Event().wait, content=SimpleNamespace(total_bytes=0))
+
+    context = SimpleNamespace(
+        parameters=Parameters(),
+        peers=SimpleNamespace(open_response=open_response),
+        store=SimpleNamespace(disk=None),
+    )
+    monitor = link_probes.LinkMonitor(context, None, None)
+    monkeypatch.setattr(monitor._received, "measure_rate", lambda: 0)
+    monitor._lags[0] = await monitor._find_lag("storage-1") if is_known else None
+    monkeypatch.setattr(monitor._received, "measure_rate", lambda: 10**9)
+    assert (await monitor._find_lag("storage-1")).is_link_idle is is_known

@@ -166,13 +166,14 @@ def list_errors(
             f"Storage congested: {text}. Most hosts receive far less than storage_bytes_per_s, so "
             "rounds wait for their uploads. Repair the links, or filter what fills them."
         )
-    for first, second in (cuts := links.list_cuts(machine.pool.storage_nodes, now_ms)):
+    for first, second in links.list_cuts(machine.pool.storage_nodes, now_ms):
         yield (
             f"Storage cut: {first} and {second} reach each other only through the coordinators, "
             "which relay their reads. Repair the route."
         )
     # Validators may only be waiting for their inputs.
-    has_slow_inputs = status.slow_storage_nodes or status.congested_storage_nodes or cuts
+    has_cut = any(entry.cut_peers for entry in links.list_reports(now_ms))
+    has_slow_inputs = status.slow_storage_nodes or status.congested_storage_nodes or has_cut
     has_inputs = bool(status.reveal_count) and not has_slow_inputs
     sentences = _describe_delay(machine, status, starting_keys, disconnected_keys, has_inputs)
     if text := " ".join(sentences):

@@ -24,6 +24,8 @@ from hearthline.timing import COORDINATOR_TIMEOUT_S, MIN_RETRY_DELAY_S, REQUEST_
 
 MAX_LONG_POLLS = 40_000
 
+NO_QUORUM_REASON = "this coordinator cannot reach a quorum of the log"
+
 _logger = logging.getLogger(__name__)
 
 
@@ -158,7 +160,7 @@ class LogReader:
         replica = self._replica
         if reason := self._describe_blocked_replica():
             return reason
-        failure = "this coordinator cannot reach a quorum of the log"
+        failure = NO_QUORUM_REASON
         start_time = time.monotonic()
 
         # A slow barrier is reported but not restarted: under overload, none would ever finish.

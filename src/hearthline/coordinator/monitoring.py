@@ -7,6 +7,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from prometheus_client.registry import Collector
 
 from hearthline.coordinator.components import Coordinator
+from hearthline.coordinator.log_reader import NO_QUORUM_REASON
 from hearthline.coordinator.pool_api import read_signed_header
 from hearthline.coordinator.replication.supervisor import SLOW_UPLINK_REASON
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -25,9 +26,14 @@ def describe_failure(coordinator: Coordinator) -> str | None:
 
 
 def get_peer_failures(coordinator: Coordinator) -> dict[str, str]:
-    """Return a sentence about each failed peer; none if the own uplink is what delays them."""
-    is_slow = SLOW_UPLINK_REASON in (coordinator.reader.failure or "")
-    return {} if is_slow else coordinator.peer_health.failures
+    """Return a sentence about each failed peer; none if the own uplink is what delays them.
+
+    A stalled log makes all coordinators unavailable, so that names no peer.
+    """
+    own_failure, failures = coordinator.reader.failure or "", coordinator.peer_health.failures
+    if NO_QUORUM_REASON in own_failure:
+        failures = {name: text for name, text in failures.items() if NO_QUORUM_REASON not in text}
+    return {} if SLOW_UPLINK_REASON in own_failure else failures
 
 
 def get_health(coordinator: Coordinator) -> dict[str, object]:

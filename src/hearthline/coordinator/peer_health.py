@@ -12,6 +12,7 @@ class PeerHealth:
     """The lasting failures that the coordinator `own_name` sees.
 
     A failover of the leader makes healthy coordinators unavailable too, but only briefly.
+    One that lacks CPU time answers late, which is no failure.
     """
 
     def __init__(self, own_name: str, peers: Peers) -> None:
@@ -43,7 +44,7 @@ class PeerHealth:
 
     async def _check_peer(self, name: str) -> str | None:
         try:
-            await self._peers.send_request(name, "/healthz", LOG_TIMEOUT_S)
+            await self._peers.send_request(name, "/healthz", RESEND_TIMEOUT_S)
         except RefusedError as error:
             if error.__cause__ is not None:  # of the connection
                 return f"does not answer {self._own_name}. Restart it, or fix its link"

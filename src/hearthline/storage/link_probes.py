@@ -189,9 +189,11 @@ class LinkMonitor:
         if not (first_lag := known_lag or await self._run_probe(name, None)):
             return None
         lag = await self._run_probe(name, first_lag)
-        if lag and lag.is_link_idle and not first_lag.is_link_idle:  # that takes two probes too
+        if not lag or lag.is_link_idle == first_lag.is_link_idle:
+            return lag
+        if lag.is_link_idle:  # an accusation takes two probes
             return await self._run_probe(name, lag)
-        return lag
+        return lag._replace(is_link_idle=bool(known_lag))  # a busy downlink clears nobody
 
     async def _run_probe(self, name: str, default: _Lag | None) -> _Lag | None:
         """Return the lag of a probe from `name`, if any, or `default` without a response."""

@@ -9,16 +9,24 @@ from hearthline.protocol.genesis import StorageNode
 
 SOURCE_COUNT = 2  # each node probes this many peers, and as many probe it
 REPORT_LIFETIME_MS = 15_000
+CUT_DELAY_MS = 10_000  # a slow node looks cut off until two probes have lagged at each observer
 
 
 class SlowLinks(msgspec.Struct):
     """The expiry and the content of each node's latest report, unless it was empty."""
 
     reports: dict[str, tuple[int, SlowLinksEntry]] = {}
+    cut_starts_ms: dict[str, dict[str, int]] = {}  # by reporter and peer
 
     def process_report(self, entry: SlowLinksEntry, now_ms: int) -> None:
         """Replace the report of `entry.node`."""
-        self.reports.pop(entry.node, None)
+        end_ms, _ = self.reports.pop(entry.node, (0, None))
+        starts_ms = self.cut_starts_ms.pop(entry.node, {})
+        if entry.cut_peers:
+            self.cut_starts_ms[entry.node] = {
+                name: starts_ms.get(name, now_ms) if now_ms < end_ms else now_ms
+                for name in entry.cut_peers
+            }
         if not entry.is_empty:
             self.reports[entry.node] = (now_ms + REPORT_LIFETIME_MS, entry)
 
@@ -34,9 +42,10 @@ class SlowLinks(msgspec.Struct):
         slow_names, cuts = self.get_slow_nodes(nodes, now_ms), set()
         sites = {node.name: node.site or node.name for node in nodes if node.name not in slow_names}
         for entry in self.list_reports(now_ms):
-            for name in sites.keys() & entry.cut_peers if entry.node in sites else ():
-                ends = {sites[entry.node], sites[name]}
-                cuts.add(tuple(sorted(ends if len(ends) > 1 else (entry.node, name))))
+            for name, start_ms in self.cut_starts_ms.get(entry.node, {}).items():
+                if entry.node in sites and name in sites and now_ms >= start_ms + CUT_DELAY_MS:
+                    ends = {sites[entry.node], sites[name]}
+                    cuts.add(tuple(sorted(ends if len(ends) > 1 else (entry.node, name))))
         return sorted(cuts)
 
     def get_slow_nodes(self, nodes: tuple[StorageNode, ...], now_ms: int) -> tuple[str, ...]:
