@@ -13,7 +13,7 @@ from devtools.study.settings import StudySettings, build_honest_cohorts
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.presets import get_default_options
 from hearthline.operations.base_model import count_parameters, locate_model
-from hearthline.protocol.arithmetic.previews import has_previews
+from hearthline.protocol.arithmetic.previews import choose_preview_format
 
 
 def build_parser(description):
@@ -51,7 +51,7 @@ def start_study(arguments):
     parameters = replace(pool.parameters, scoring=scoring)
     if arguments.previews:
         parameters = replace(parameters, min_preview_update_size=1)
-        if not has_previews(parameters, pool.network.spec.value_count):
+        if not choose_preview_format(parameters, pool.network.spec.value_count, is_screened=True):
             raise SystemExit("--previews needs a larger rank or a smaller --shard")
     pool = dataclasses.replace(pool, parameters=parameters)
     settings = StudySettings(process_count=arguments.processes)

@@ -17,7 +17,8 @@ from hearthline.client.storage_transport import split_buffer
 from hearthline.client.warmup import WARMUP_PATH
 from hearthline.local.event_loop import create_server_loop
 from hearthline.local.signals import run_until_signal
-from hearthline.protocol.arithmetic.previews import encode_preview, has_previews
+from hearthline.protocol.arithmetic.preview_codec import encode_preview
+from hearthline.protocol.arithmetic.previews import PreviewFormat, has_previews
 from hearthline.protocol.arithmetic.tensors import encode_mean, encode_update
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.crypto import hash_tagged
@@ -63,7 +64,7 @@ class BurstInputs:
         self._declarations = self._add_blob(row_gains.tobytes())
         self._scored_count = options.workers * Parameters().committee_size // options.validators
         self._summed_count = round(options.workers / options.validators / RELIABLE_SHARE)
-        preview = b"".join(encode_preview(SEED, values, row_gains))
+        preview = encode_preview(SEED, PreviewFormat.ROUNDED, values, row_gains)
         self._previews = self._add_variants(preview, self._scored_count)
         update_count = self._summed_count if self.has_previews else self._scored_count
         self._updates = self._add_variants(encode_update(spec, values, row_gains), update_count)

@@ -12,7 +12,7 @@ from devtools.simulation.storage import SimulatedStorage
 from devtools.simulation.timing import RoundContext, TimedValidator, Timing
 from hearthline.bench.coalition.view import Coalition, CoalitionView
 from hearthline.protocol import entries
-from hearthline.protocol.arithmetic.previews import has_previews
+from hearthline.protocol.arithmetic.previews import choose_preview_format
 from hearthline.protocol.committees.costs import count_replay_tokens
 from hearthline.protocol.crypto import PublicKey, Seed, derive_round_seed
 from hearthline.protocol.genesis import ModelSpec, StorageNode
@@ -266,6 +266,7 @@ class SimulatedPool:
         drain_ms = deadline_ms + max(0, reveal_ms - min_lead_ms)
         self._deadline_ms = deadline_ms
         self._drain_ms = dict.fromkeys(self._storage_names, drain_ms)
+        screened_workers = self.machine.get_storage_keys().screened_workers
         for reveal in reveals:
             if reveal.message.key in last_workers:
                 lead_ms = float(min_lead_ms)
@@ -274,8 +275,10 @@ class SimulatedPool:
             else:
                 lead_ms = self._rng.uniform(window_ms / 4, window_ms)
             entry = world.build_reveal_entry(reveal.message, deadline_ms - int(lead_ms))
-            if has_previews(self.machine.parameters, self.machine.spec.value_count):
-                entry = world.add_preview(self.machine.spec, entry)
+            spec, is_screened = self.machine.spec, reveal.message.key in screened_workers
+            arguments = (self.machine.parameters, spec.value_count)
+            if preview_format := choose_preview_format(*arguments, is_screened=is_screened):
+                entry = world.add_preview(spec, preview_format, entry)
             delay_ms = window_ms - int(lead_ms) + reveal_ms
             if self._timing.straggler_ms:
                 delay_ms += int(self._rng.expovariate(1 / self._timing.straggler_ms))

@@ -13,7 +13,7 @@ from nacl.signing import SigningKey
 from hearthline.bench.coalition.view import build_typical_measurement, draw_sketch
 from hearthline.protocol import entries
 from hearthline.protocol.arithmetic.merge import combine_checksums
-from hearthline.protocol.arithmetic.previews import compute_preview_size
+from hearthline.protocol.arithmetic.previews import PreviewFormat, compute_preview_size
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.committees.entries import MeanEntry
 from hearthline.protocol.committees.input_digests import compute_mean_digest
@@ -207,9 +207,12 @@ def build_reveal_entry(message: Signed[Reveal], arrival_ms: int) -> entries.Reve
     return entries.RevealEntry(message, arrival_ms, holders, get_checksum(digest), sketch)
 
 
-def add_preview(spec: ModelSpec, entry: entries.RevealEntry) -> entries.RevealEntry:
-    """Return `entry` as storage logs it in a round with previews."""
-    digest, size = hash_tagged("preview", entry.message.body.digest), compute_preview_size(spec, 1)
+def add_preview(
+    spec: ModelSpec, preview_format: PreviewFormat, entry: entries.RevealEntry
+) -> entries.RevealEntry:
+    """Return `entry` as storage logs it with a preview."""
+    digest = hash_tagged("preview", entry.message.body.digest)
+    size = compute_preview_size(preview_format, spec.value_count, 1)
     return msgspec.structs.replace(entry, preview=BlobRef(digest, size, entry.holders))
 
 

@@ -28,6 +28,7 @@ class UpdateOutcome(msgspec.Struct, kw_only=True):
     variant: str
     sequence_count: int
     measurement: Measurement
+    unscreened_measurement: Measurement
     has_false_row: bool
     token_count: int  # that its owner passed through the model since its previous submission
     matches_replay: bool | None = None  # None in a study without replays

@@ -29,7 +29,7 @@ from hearthline.bench.workers.behavior import (
 )
 from hearthline.bench.workers.toolkit import build_trainer
 from hearthline.model.adapter import Adapter, dequantize_update
-from hearthline.model.scorer import compute_batch_gradient, compute_gain_gradient
+from hearthline.model.scorer import ScoringRequest, compute_batch_gradient, compute_gain_gradient
 from hearthline.model.training import Trainer
 from hearthline.protocol.arithmetic.merge import (
     apply_momentum,
@@ -37,9 +37,9 @@ from hearthline.protocol.arithmetic.merge import (
     compute_mean,
     compute_weighted_sum,
 )
-from hearthline.protocol.arithmetic.previews import encode_preview, has_previews
+from hearthline.protocol.arithmetic.preview_codec import derive_measured_file
 from hearthline.protocol.arithmetic.sketch import compute_sketch, is_sketch_close
-from hearthline.protocol.arithmetic.tensors import decode_update
+from hearthline.protocol.arithmetic.tensors import Buffer, decode_update
 from hearthline.protocol.crypto import PublicKey, derive_seed, hash_tagged
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.records import RoundChallenge, derive_challenge_seed
@@ -124,7 +124,7 @@ class StudyRound:
         seed = derive_shard_seed(self._seed, submission.key)
         return Shard(submission.key, seed, submission.sequence_count)
 
-    def _has_false_row(self, shard: Shard, data: bytes) -> bool:
+    def _has_false_row(self, shard: Shard, data: Buffer) -> bool:
         members = range(self._settings.checker_count)
         seeds = (hash_tagged("study-check", self._seed, shard.worker, index) for index in members)
         errors = (self.scorer.check_rows(shard, data, seed).error for seed in seeds)
@@ -141,9 +141,12 @@ class StudyRound:
     def _measure_submission(self, submission: Submission, token_count: int) -> _ScoredUpdate:
         settings, spec, data = self._settings, self._network.spec, submission.data
         shard, is_honest = self.get_shard(submission), submission.label == HONEST
-        values, row_gains = decode_update(spec, shard.sequence_count, data)
-        if has_previews(self._pool.parameters, spec.value_count):
-            data = b"".join(encode_preview(self.challenge.seed, values, row_gains))
+        values = decode_update(spec, shard.sequence_count, data)[0]
+        arguments = (self._pool.parameters, spec, self.challenge.seed, shard.sequence_count, data)
+        screened_data, unscreened_data = (
+            derive_measured_file(*arguments, is_screened=item) for item in (True, False)
+        )
+        request = ScoringRequest(shard, np.frombuffer(unscreened_data, np.uint8), None, False)
         is_checked = settings.checks_honest_rows or not is_honest
         outcome = UpdateOutcome(
             key=submission.key,
@@ -151,8 +154,9 @@ class StudyRound:
             label=submission.label,
             variant=submission.variant,
             sequence_count=shard.sequence_count,
-            measurement=self.scorer.measure_update(shard, data),
-            has_false_row=is_checked and self._has_false_row(shard, data),
+            measurement=self.scorer.measure_update(shard, screened_data),
+            unscreened_measurement=self.scorer.score_updates([request])[0][0],
+            has_false_row=is_checked and self._has_false_row(shard, screened_data),
             token_count=token_count,
         )
         if settings.has_replays:
@@ -202,7 +206,7 @@ class StudyRound:
         indexes = select_screened_indexes(self._seed, keys, standings, flagged_keys, quota)
         for item in (item for index, item in enumerate(outcomes) if index not in indexes):
             item.is_screened = item.has_false_row = False
-            item.measurement = item.measurement._replace(divergence=0)
+            item.measurement = item.unscreened_measurement
 
     def _score_updates(self, outcomes: Sequence[UpdateOutcome], *, is_certified: bool) -> None:
         samples = (

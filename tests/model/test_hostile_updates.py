@@ -21,7 +21,8 @@ from hearthline.model.scorer import (
 )
 from hearthline.model.training import Trainer, measure_distance
 from hearthline.model.updates import measure_row_gains
-from hearthline.protocol.arithmetic.previews import decode_preview, encode_preview
+from hearthline.protocol.arithmetic.preview_codec import decode_preview, encode_preview
+from hearthline.protocol.arithmetic.previews import PreviewFormat
 from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.committees.messages import decode_rows, encode_rows
 from hearthline.protocol.committees.votes import MATCH_DISTANCE, PENALTY_DISTANCE
@@ -46,8 +47,13 @@ def test_exact_values_depend_on_neither_the_device_nor_the_batch(has_previews):
     updates += [gradient, np.full_like(gradient, -32768), np.zeros_like(gradient)]
     files, measured = [encode_update(spec, values, ROW_GAINS) for values in updates], updates
     if has_previews:
-        files = [b"".join(encode_preview(challenge.seed, item, ROW_GAINS)) for item in updates]
-        measured = [decode_preview(spec, len(ROW_GAINS), data).values for data in files]
+        files = [
+            encode_preview(challenge.seed, PreviewFormat.ROUNDED, item, ROW_GAINS)
+            for item in updates
+        ]
+        measured = [
+            decode_preview(PreviewFormat.ROUNDED, spec.value_count, data)[0] for data in files
+        ]
     requests = [ScoringRequest(SHARD, np.frombuffer(data, np.uint8)) for data in files]
     batching, serial = (
         UpdateScorer(network, tiny.adapter, challenge, tiny.batch, gradient)

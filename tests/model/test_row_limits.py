@@ -12,7 +12,8 @@ from hearthline.model.presets import PRESETS, get_preset_directory
 from hearthline.model.scorer import CheckInputs, ScoringRequest, compute_row_gradients
 from hearthline.model.training import ProcedureTrainer
 from hearthline.model.updates import measure_row_gains
-from hearthline.protocol.arithmetic.previews import encode_preview
+from hearthline.protocol.arithmetic.preview_codec import encode_preview
+from hearthline.protocol.arithmetic.previews import PreviewFormat
 from hearthline.protocol.arithmetic.tensors import encode_update
 from hearthline.protocol.scoring.declarations import RowSelection
 from hearthline.protocol.shards import Shard
@@ -48,7 +49,7 @@ def count_failed_checks(study_round, values, gains, gradients, has_preview):
     count = 0
     for seed, gradient in zip(SEEDS, gradients, strict=True):
         if has_preview:
-            data = b"".join(encode_preview(seed, values, gains))
+            data = encode_preview(seed, PreviewFormat.ROUNDED, values, gains)
         else:
             data = encode_update(study_round.scorer._network.spec, values, gains)
         check = CheckInputs(RowSelection(seed, (0,), (int(gains[0]),)), gradient)

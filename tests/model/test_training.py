@@ -18,7 +18,7 @@ from hearthline.model.preconditioner import DAMPING, CovarianceSketch
 from hearthline.model.presets import ModelOptions
 from hearthline.model.replay_test import check_replay_test
 from hearthline.model.training import ProcedureTrainer, count_public_sequences, measure_distance
-from hearthline.protocol.arithmetic.previews import has_previews
+from hearthline.protocol.arithmetic.previews import choose_preview_format
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.tokens import UNSCORED_FLAG
@@ -218,7 +218,7 @@ def test_default_shard_of_a_large_adapter_keeps_previews(monkeypatch):
     adapter, options = np.empty(20_000_000, np.float32), ModelOptions(update_rms=0.01)
     config = tuning.tune_training(None, adapter, np.ones((64, 2)), Parameters(), 10**7, options)
     assert config.shard_sequence_count > 500
-    assert has_previews(Parameters(training=config), len(adapter))
+    assert choose_preview_format(Parameters(training=config), len(adapter), is_screened=True)
 
 
 def test_tuned_rate_follows_the_sensitivity_of_the_model(tiny):

@@ -24,11 +24,11 @@ def plan_simulated_pool(pool, worker_count):
     return compute_plan(deployment)
 
 
-@pytest.mark.parametrize(("update_mb", "has_previews"), [(2.2, False), (40, True)])
-def test_default_deployment_meets_the_limits_of_risk_and_vesting(update_mb, has_previews):
+@pytest.mark.parametrize(("update_mb", "coordinator_count"), [(2.2, 3), (40, 5)])
+def test_default_deployment_meets_the_limits_of_risk_and_vesting(update_mb, coordinator_count):
     plan = invoke_json("plan", "--update-mb", update_mb)
-    assert plan["has_previews"] == has_previews
-    assert plan["roles"]["coordinator"]["machine_count"] == (5 if has_previews else 3)
+    assert plan["has_previews"]
+    assert plan["roles"]["coordinator"]["machine_count"] == coordinator_count
     assert 0 < plan["wrong_score_probability_per_task"] <= 1e-5
     assert plan["newcomer_vesting_rounds"] <= 30
     assert 2 * plan["evaluations_per_validator"] <= plan["busy_s_per_validator"] <= 0.8 * 540

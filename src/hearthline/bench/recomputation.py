@@ -2,6 +2,7 @@
 
 import asyncio
 import time
+from functools import partial
 
 import numpy as np
 
@@ -16,6 +17,7 @@ from hearthline.model.scorer import ScoringRequest, UpdateScorer, compute_batch_
 from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge import compute_mean
+from hearthline.protocol.arithmetic.preview_codec import derive_measured_file
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Commit, Reveal
@@ -72,7 +74,7 @@ async def _recompute_measurements(
     gain_tolerance = rules.row_tolerance.error
     tolerances = rules.tolerance._replace(gain=gain_tolerance, excess=gain_tolerance)
     update_count, max_ratio, errors = 0, 0.0, []
-    scorer_lock = asyncio.Lock()
+    spec, scorer_lock = context.pool.genesis.model, asyncio.Lock()
 
     async def compare_update(update: tuple[Signed[Commit], Reveal, Measurement, bool]) -> None:
         nonlocal update_count, max_ratio
@@ -85,6 +87,9 @@ async def _recompute_measurements(
         seed = derive_shard_seed(body.seed, commit.key)
         shard = Shard(commit.key, seed, commit.body.sequence_count)
         async with scorer_lock:
+            arguments = (body.opening.parameters, spec, body.challenge.seed, shard.sequence_count)
+            derive_file = partial(derive_measured_file, *arguments, is_screened=is_screened)
+            data = await asyncio.to_thread(derive_file, data)
             request = ScoringRequest(shard, np.frombuffer(data, np.uint8), None, is_screened)
             ((measurement, _),) = await asyncio.to_thread(scorer.score_updates, [request])
         update_count += 1

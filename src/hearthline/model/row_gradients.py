@@ -4,10 +4,10 @@ A row's gain is the dot product of the update with the row's gradient. That grad
 depend on the update, so it can be computed before the reveal, and never with a worker's weights.
 """
 
-from math import isqrt
 from typing import Any, NamedTuple
 
 import numpy as np
+from numba import njit, types
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
@@ -16,64 +16,88 @@ from hearthline.protocol.scoring.declarations import GROUP_LENGTH, build_row_gra
 
 RowGradients = NDArray[np.uint8]  # the bytes of one `build_row_gradient_dtype` item per row
 
-# Values that are converted at once. They fit the cache, and their sums are exact in float64.
-_BLOCK_LENGTH = 2**16
+_MIN_SCALE = np.finfo(np.float32).tiny
+_CODE_TYPES = (types.int8, types.int16)
 
 
-class Products(NamedTuple):
-    """An update's products, in int16 units. `norm` and `pooled_product` are exact."""
+class RowProducts(NamedTuple):
+    """The products of an update, in int16 units, with the gradient of each row."""
 
-    norm: int
-    pooled_product: int
-    row_terms: NDArray[np.float64]  # the product of each group, by row
+    terms: NDArray[np.float64]  # by row and group
+    gradient_norms: NDArray[np.float64]
+
+
+def _build_input_type(item_type: Any) -> Any:
+    return types.Array(item_type, 1, "C", readonly=True)
+
+
+@njit(
+    [
+        (_build_input_type(types.float32), _build_input_type(types.uint8), types.float32[::1], code)
+        for code in (item[::1] for item in _CODE_TYPES)
+    ],
+    nogil=True,
+    cache=True,
+)
+def _round_groups(
+    gradient: Adapter, noise: NDArray[np.uint8], scales: Adapter, codes: NDArray[Any]
+) -> None:
+    """Fill the zeroed `scales` and `codes`. A group with a value that is not finite stays 0."""
+    max_code = np.float32(np.iinfo(codes.dtype).max - 1)  # a margin for float32 rounding
+    for group_index in range(len(scales)):
+        start = group_index * GROUP_LENGTH
+        group, offsets, output = gradient[start:][:GROUP_LENGTH], noise[start:], codes[start:]
+        # As integers, magnitudes keep their order, NaN is the largest, and the loop vectorizes.
+        bits, max_bits = group.view(np.int32), np.int32(0)
+        for index in range(len(group)):
+            max_bits = max(max_bits, np.int32(bits[index] & 0x7FFFFFFF))
+        scale = np.int32(max_bits).view(np.float32) / max_code
+        if _MIN_SCALE <= scale < np.inf:
+            scales[group_index], factor = scale, np.float32(1) / scale
+            for index in range(len(group)):
+                offset = np.float32(offsets[index]) * np.float32(1 / 256)
+                output[index] = np.int32(np.floor(group[index] * factor + offset))
+
+
+@njit(
+    [
+        (_build_input_type(types.int16), _build_input_type(item), types.float64[:, ::1])
+        for item in _CODE_TYPES
+    ],
+    nogil=True,
+    cache=True,
+)
+def _multiply_groups(
+    values: NDArray[np.int16], codes: NDArray[Any], results: NDArray[np.float64]
+) -> None:
+    """Fill `results` with each group's product of `codes` with `values`, and with themselves."""
+    for group_index in range(results.shape[1]):
+        start, product, square = group_index * GROUP_LENGTH, np.int64(0), np.int64(0)
+        group, group_codes = values[start:][:GROUP_LENGTH], codes[start:]
+        for index in range(len(group)):
+            code = np.int32(group_codes[index])
+            product += np.int32(code * group[index])
+            square += np.int32(code * code)
+        results[0, group_index], results[1, group_index] = product, square
 
 
 def round_row_gradient(gradient: Adapter, check_seed: Seed, row_index: int) -> RowGradients:
-    """Round `gradient` stochastically under `check_seed`. This overwrites it.
+    """Round `gradient` stochastically under `check_seed`.
 
     A worker can compute the exact gradients, and could align its update with known rounding errors.
     """
-    item = np.empty(1, build_row_gradient_dtype(len(gradient)))
-    max_code = np.iinfo(item["codes"].dtype).max - 1  # a margin for float32 rounding
-    groups = _split_groups(gradient)
-    scales = np.maximum(groups.max(axis=1), -groups.min(axis=1)) / max_code
-    is_unusable = ~np.isfinite(scales) | (scales < np.finfo(np.float32).tiny)
-    groups[is_unusable], scales[is_unusable] = 0, 1
-    groups /= scales[:, None]
-    noise = np.frombuffer(expand_seed(check_seed, groups.size, "rounding", row_index), np.uint8)
-    groups += np.multiply(noise, 1 / 256, dtype=np.float32).reshape(groups.shape)
-    item["scales"], item["codes"] = scales, np.floor(groups, out=groups)
+    item = np.zeros(1, build_row_gradient_dtype(len(gradient)))
+    noise = np.frombuffer(expand_seed(check_seed, len(gradient), "rounding", row_index), np.uint8)
+    values = gradient.astype(np.float32, copy=False)
+    _round_groups(values, noise, item["scales"][0], item["codes"][0].ravel())
     return item.view(np.uint8)
 
 
-def compute_products(
-    values: NDArray[np.int16], pooled_gradient: NDArray[np.int16], row_gradients: RowGradients
-) -> Products:
-    """Return the products of the update `values`, which are read from memory once."""
+def compute_row_products(values: NDArray[np.int16], row_gradients: RowGradients) -> RowProducts:
+    """Return the products of the update `values` with `row_gradients`."""
     items = row_gradients.view(build_row_gradient_dtype(len(values)))
-    squared_norm = pooled_product = 0
-    codes, terms = items["codes"], np.empty(items["scales"].shape, np.float64)
-    for start in range(0, len(values), _BLOCK_LENGTH):
-        end = start + _BLOCK_LENGTH
-        block = _split_groups(values[start:end]).astype(np.float32)
-        exact_block = block.astype(np.float64)
-        pooled_block = _split_groups(pooled_gradient[start:end]).astype(np.float64)
-        # By group, since BLAS would start threads for a longer product.
-        squared_norm += int(np.vecdot(exact_block, exact_block).sum())
-        pooled_product += int(np.vecdot(exact_block, pooled_block).sum())
-        groups = slice(start // GROUP_LENGTH, end // GROUP_LENGTH)
-        terms[:, groups] = np.vecdot(block, codes[:, groups].astype(np.float32))
-    return Products(isqrt(squared_norm), pooled_product, terms * items["scales"])
-
-
-def compute_gradient_norms(row_gradients: RowGradients, value_count: int) -> NDArray[np.float64]:
-    """Return the Euclidean norm of each row's gradient."""
-    items = row_gradients.view(build_row_gradient_dtype(value_count))
-    squares = np.einsum("rgv,rgv->rg", items["codes"], items["codes"], dtype=np.float32)
-    return np.asarray(np.sqrt(np.vecdot(squares, items["scales"].astype(np.float64) ** 2)))
-
-
-def _split_groups(vector: NDArray[Any]) -> NDArray[Any]:
-    if padding := -len(vector) % GROUP_LENGTH:
-        vector = np.pad(vector, (0, padding))
-    return vector.reshape(-1, GROUP_LENGTH)
+    scales = items["scales"].astype(np.float64)
+    results = np.empty((len(items), 2, scales.shape[1]))
+    for codes, row_results in zip(items["codes"], results, strict=True):
+        _multiply_groups(values, codes.ravel(), row_results)
+    return RowProducts(results[:, 0] * scales, np.sqrt((results[:, 1] * scales**2).sum(axis=1)))

@@ -8,28 +8,20 @@ from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
 from hearthline.model.effects import DivergenceEstimator
+from hearthline.model.gains import GainMeter, clip_gain
 from hearthline.model.network import Network, count_targets
-from hearthline.model.row_gradients import (
-    RowGradients,
-    compute_gradient_norms,
-    compute_products,
-    round_row_gradient,
-)
+from hearthline.model.row_gradients import RowGradients, compute_row_products, round_row_gradient
 from hearthline.model.slices import draw_slice
-from hearthline.protocol.arithmetic.previews import decode_preview
-from hearthline.protocol.arithmetic.tensors import Buffer, build_update_header, decode_update
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Seed
 from hearthline.protocol.records import RoundChallenge
 from hearthline.protocol.sampling import draw_integers
 from hearthline.protocol.scoring.declarations import (
     MIN_INT8_VALUE_COUNT,
     RowSelection,
-    read_row_gains,
-    summarize_row_gains,
 )
 from hearthline.protocol.scoring.measurements import (
     LOSS_SCALE,
-    MALFORMED_NORM,
     ROW_GAIN_RANGE,
     ROW_GAIN_UNIT,
     Measurement,
@@ -39,7 +31,6 @@ from hearthline.protocol.scoring.measurements import (
 from hearthline.protocol.shards import Shard
 from hearthline.protocol.tokens import Tokens
 
-_MAX_GAIN = 1000 * LOSS_SCALE  # keeps every field within the range of a report
 _WITNESS_PART_COUNT = 16  # with more signs, the terms would cancel to within the tolerance
 # Eight standard errors of a row's gain, per norm of its gradient and RMS of the largest update.
 _PREVIEW_ERROR_FACTOR, _INT8_ERROR_FACTOR = 1.2, 0.1
@@ -98,10 +89,6 @@ class _Update(NamedTuple):
     row_check: RowCheck = RowCheck()
 
 
-def _clip_gain(gain: float) -> int:
-    return round(max(-_MAX_GAIN, min(_MAX_GAIN, gain)))
-
-
 class UpdateScorer:
     """Measures updates against `adapter`, the pooled `gradient` and a slice of `batch_tokens`."""
 
@@ -114,7 +101,7 @@ class UpdateScorer:
         gradient: NDArray[np.int16],
     ) -> None:
         self._network = network
-        self._gradient = gradient
+        self._meter = GainMeter(network.spec, challenge, gradient)
         self._rules = rules = challenge.rules
         slice_tokens = draw_slice(
             batch_tokens, challenge.seed, rules.slice_sequence_count, rules.slice_length
@@ -147,30 +134,17 @@ class UpdateScorer:
         return self._read_update(request).row_check
 
     def _read_update(self, request: ScoringRequest) -> _Update:
-        rules, spec, check = self._rules, self._network.spec, request.check
-        data, count = request.data.data, request.shard.sequence_count
-        if (row_gains := read_row_gains(spec, rules, count, data)) is None:
-            return _Update(None, Measurement(MALFORMED_NORM))
-        if len(data) == build_update_header(spec, count)[1]:
-            values, exact_norm = decode_update(spec, count, data)[0], None
-        else:
-            values, _, exact_norm = decode_preview(spec, count, data)
-        gradients = check.gradients if check else np.empty(0, np.uint8)
-        products = compute_products(values, self._gradient, gradients)
-        norm = products.norm if exact_norm is None else exact_norm
-        if norm > rules.max_update_norm:
-            return _Update(None, Measurement(norm))
-        product = -products.pooled_product * LOSS_SCALE
-        gain = _clip_gain(product * 2.0 ** -(spec.scale_exponent + rules.gradient_exponent))
-        row_gain, spread = summarize_row_gains(row_gains)
-        measurement = Measurement(norm=norm, gain=gain, excess=row_gain - gain, spread=spread)
-        if check is None:
+        count, check = request.shard.sequence_count, request.check
+        measurement, values, is_rounded = self._meter.measure_file(count, request.data.data)
+        if check is None or values is None:
             return _Update(values if request.is_screened else None, measurement)
-        limits = self._compute_error_limits(check, is_preview=exact_norm is not None)
-        row_check = self._check_terms(check.selection, products.row_terms, limits)
-        return _Update(values, measurement, row_check)
+        terms, norms = compute_row_products(values, check.gradients)
+        limits = self._compute_error_limits(norms, is_preview=is_rounded)
+        return _Update(values, measurement, self._check_terms(check.selection, terms, limits))
 
-    def _compute_error_limits(self, check: CheckInputs, *, is_preview: bool) -> NDArray[np.float64]:
+    def _compute_error_limits(
+        self, norms: NDArray[np.float64], *, is_preview: bool
+    ) -> NDArray[np.float64]:
         """Return `max_row_error` for each row, or more if rounding can move its gain further.
 
         The limits do not depend on the update, with whose shape a worker could widen them.
@@ -179,7 +153,6 @@ class UpdateScorer:
         factor = _INT8_ERROR_FACTOR * (spec.value_count >= MIN_INT8_VALUE_COUNT)
         factor = _PREVIEW_ERROR_FACTOR if is_preview else factor
         max_rms = rules.max_update_norm * 2.0**-spec.scale_exponent / spec.value_count**0.5
-        norms = compute_gradient_norms(check.gradients, spec.value_count)
         return np.asarray((factor * max_rms * LOSS_SCALE * norms).clip(min=rules.max_row_error))
 
     def _check_terms(
@@ -194,5 +167,5 @@ class UpdateScorer:
         signs = 2 * draw_integers(selection.check_seed, gains.size, 2, "witness") - 1
         return RowCheck(
             error=round(min(np.abs(errors).max(), 4 * self._rules.max_row_error)),
-            witness=_clip_gain(float(gains.ravel() @ signs) / len(gains) ** 0.5),
+            witness=clip_gain(float(gains.ravel() @ signs) / len(gains) ** 0.5),
         )

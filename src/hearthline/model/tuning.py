@@ -14,7 +14,7 @@ from hearthline.model.parallel import count_pass_threads
 from hearthline.model.preconditioner import Preconditioner
 from hearthline.model.presets import ModelOptions
 from hearthline.model.training import UPDATE_RMS_UNITS, count_public_sequences, run_steps
-from hearthline.protocol.arithmetic.previews import compute_max_previewed_shard
+from hearthline.protocol.arithmetic.previews import limit_default_shard
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
@@ -125,8 +125,7 @@ def tune_training(
         window_s = TRAINING_SHARE * parameters.commit_window_ms / 1000
         size = int(window_s / (sequence_time_s or measure_sequence_time_s(network, adapter, rows)))
         size -= count_public_sequences(replace(parameters.training, shard_sequence_count=size))
-        if 2 * len(adapter) >= parameters.min_preview_update_size:
-            size = min(size, compute_max_previewed_shard(len(adapter)))
+        size = limit_default_shard(parameters, len(adapter), size)
         size = min(size, max_shard_size or size, training_sequence_count // _MIN_SHARD_COUNT)
         size = max(_MIN_SHARD_SIZE, size)
         batch_size = batch_size or choose_batch_size(size)

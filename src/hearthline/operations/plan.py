@@ -29,7 +29,7 @@ from hearthline.operations.risk import (
     compute_leaf_risk,
     compute_vote_risk,
 )
-from hearthline.protocol.arithmetic.previews import compute_max_previewed_shard
+from hearthline.protocol.arithmetic.previews import limit_default_shard
 from hearthline.protocol.committees.audits import compute_audits_per_round, compute_failure_margin
 from hearthline.protocol.committees.costs import PRODUCT_TOKEN_COUNT, count_replay_tokens
 from hearthline.protocol.committees.draws import compute_committee_count
@@ -122,9 +122,7 @@ def estimate_shard_size(
     elif parameters.training.mode == "replayed":
         limit = compute_default_shard_limit(spec, parameters, validator_count, fixed_names)
         size = min(size, limit)
-    if 2 * spec.value_count < parameters.min_preview_update_size:
-        return size
-    return max(1, min(size, compute_max_previewed_shard(spec.value_count)))
+    return max(1, limit_default_shard(parameters, spec.value_count, size))
 
 
 def _plan_certification(deployment: Deployment) -> CertificationPlan | None:

@@ -6,7 +6,11 @@ from collections.abc import Iterator
 import msgspec
 
 from hearthline.operations import plan_rates as rates
-from hearthline.protocol.arithmetic.previews import compute_preview_size, has_previews
+from hearthline.protocol.arithmetic.previews import (
+    choose_preview_format,
+    compute_preview_size,
+    has_previews,
+)
 from hearthline.protocol.committees.costs import (
     compute_read_size,
     compute_updates_per_validator,
@@ -110,7 +114,14 @@ class ValidatorLoad:
             parameters, deployment.validator_count, deployment.worker_count
         )
         uploads, downloads = _PREVIEW_SUM_TRANSFERS if deployment.has_previews else _SUM_TRANSFERS
-        read_size = count * compute_read_size(parameters, size)
+        self.update_counts = {True: screened_count, False: deployment.worker_count - screened_count}
+        read_size = (
+            sum(
+                count * total * compute_read_size(parameters, size, is_screened=is_screened)
+                for is_screened, total in self.update_counts.items()
+            )
+            // deployment.worker_count
+        )
         if deployment.has_previews:  # the others also sum the share of hostile and silent ones
             lost_share = deployment.hostile_share + deployment.unresponsive_share
             summed_size = size * deployment.worker_count / deployment.validator_count
@@ -190,7 +201,12 @@ class StorageLoad:
         cpu_s = deployment.worker_count * rates.STORAGE_CPU_S_PER_REVEAL
         written_size, copied_size = self.round_size + upload_size, self.round_size - revealed_size
         if deployment.has_previews:
-            preview_size = deployment.worker_count * compute_preview_size(deployment.spec, 0)
+            value_count = deployment.spec.value_count
+            preview_size = sum(
+                count * compute_preview_size(item, value_count, 0)
+                for is_screened, count in validator.update_counts.items()
+                if (item := choose_preview_format(parameters, value_count, is_screened=is_screened))
+            )
             copies_size = (min(copy_count, _PREVIEW_COPY_COUNT) - 1) * preview_size
             written_size += preview_size + copies_size
             copied_size += copies_size

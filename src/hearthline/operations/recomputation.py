@@ -16,7 +16,8 @@ from hearthline.protocol.arithmetic.merge import (
     compute_mean,
     compute_weighted_sum,
 )
-from hearthline.protocol.arithmetic.previews import encode_preview
+from hearthline.protocol.arithmetic.preview_codec import derive_measured_file, encode_preview
+from hearthline.protocol.arithmetic.previews import CHUNK_LENGTH, PreviewFormat
 from hearthline.protocol.arithmetic.sketch import compute_sketch
 from hearthline.protocol.arithmetic.tensors import (
     Buffer,
@@ -154,6 +155,18 @@ async def check_duplicates(
             raise HearthlineError(f"two of the weighted updates {indexes} have equal values")
 
 
+def _compute_preview_digest(
+    spec: ModelSpec, body: RoundBody, update: UpdateResult, data: Buffer
+) -> Digest:
+    seed, count = body.challenge.seed, update.commit.body.sequence_count
+    if body.opening.protocol_version < 5:  # every preview was rounded, and had whole chunks
+        values, row_gains = decode_update(spec, count, data)
+        values = np.pad(values, (0, -len(values) % CHUNK_LENGTH))
+        return compute_digest(encode_preview(seed, PreviewFormat.ROUNDED, values, row_gains))
+    arguments = (body.opening.parameters, spec, seed, count, data)
+    return compute_digest(derive_measured_file(*arguments, is_screened=update.is_screened))
+
+
 async def _sum_updates(
     storage: StorageClient, spec: ModelSpec, body: RoundBody
 ) -> NDArray[np.int64]:
@@ -168,12 +181,11 @@ async def _sum_updates(
         data = await fetch_recorded_blob(storage, update.reveal, description)
         if body.opening.protocol_version == 1:
             return decode_v1_update(spec.value_count, data)
-        values, row_gains = decode_update(spec, update.commit.body.sequence_count, data)
         if update.preview_digest:
-            parts = encode_preview(body.challenge.seed, values, row_gains)
-            if compute_digest(await asyncio.to_thread(b"".join, parts)) != update.preview_digest:
+            digest = await asyncio.to_thread(_compute_preview_digest, spec, body, update, data)
+            if digest != update.preview_digest:
                 raise HearthlineError(f"the committee measured no preview of {description}")
-        return values
+        return decode_update(spec, update.commit.body.sequence_count, data)[0]
 
     async def add_group() -> None:
         terms, group[:] = list(group), []

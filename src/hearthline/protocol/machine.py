@@ -292,6 +292,7 @@ class StateMachine:
             checksum_seed=derive_round_seed(self._secret, "checksum", job_number, number),
             storage_version=version,
             peer_token=derive_seed(self._secret, "storage-peer", version),
+            screened_workers=self._round.screened_workers if self._round else frozenset(),
         )
 
     def get_feed(self, round_number: int, key: PublicKey, cursor: int) -> Feed:

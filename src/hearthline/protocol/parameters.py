@@ -72,8 +72,8 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         int, describe_setting("Seats per jury and per step candidate.", 1, 1000)
     ] = 41
     min_preview_update_size: Annotated[
-        int, describe_setting("Update size, in bytes, from which committees read 4-bit previews.")
-    ] = 16_000_000
+        int, describe_setting("Update size, in bytes, from which committees read previews.")
+    ] = 2**20
     merge_fan_in: Annotated[
         int, describe_setting("Whole sums per wave that storage adds, at most.", 2, 1000)
     ] = 8

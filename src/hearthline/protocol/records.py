@@ -130,6 +130,8 @@ class StorageKeys(msgspec.Struct, frozen=True):
     checksum_seed: Seed  # of round `round_number`
     storage_version: int
     peer_token: str  # for requests between the storage nodes of `storage_version`
+    # The workers whose previews must allow screening. It is empty until the commits have closed.
+    screened_workers: frozenset[PublicKey] = frozenset()
 
 
 class RoundOpening(msgspec.Struct, frozen=True, kw_only=True):

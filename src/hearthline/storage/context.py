@@ -33,6 +33,7 @@ class RoundSeeds(NamedTuple):
 
     checksum: Seed  # secret
     challenge: Seed
+    screened_workers: frozenset[PublicKey]
 
 
 class NodeContext:
@@ -232,10 +233,11 @@ class NodeContext:
             self.parameters, self.velocity = opening.parameters, opening.velocity
             self.opened_parameters = opening.parameters
             self.peers.set_declared_rate(opening.parameters)
-        needs_seeds = status.phase is not Phase.COMMIT and number not in self._seeds
-        if needs_seeds and self._keys and self._keys.round_number == number:
-            challenge = await self.coordinator.get_challenge(number)
-            self._seeds = {number: RoundSeeds(self._keys.checksum_seed, challenge.seed)}
+        if status.phase is not Phase.COMMIT and number not in self._seeds:
+            await self._fetch_keys()  # only now do they name the screened workers
+            if (keys := self._keys) and keys.round_number == number:
+                seed = (await self.coordinator.get_challenge(number)).seed
+                self._seeds = {number: RoundSeeds(keys.checksum_seed, seed, keys.screened_workers)}
 
     async def _fetch_opened_parameters(self, round_number: int) -> Parameters | None:
         try:

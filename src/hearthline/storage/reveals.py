@@ -14,7 +14,7 @@ from aiohttp import web
 
 from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import CHUNK_SIZE, read_file
-from hearthline.protocol.arithmetic.previews import has_previews
+from hearthline.protocol.arithmetic.preview_codec import create_preview_encoder
 from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -350,11 +350,15 @@ class RevealReceiver:
     ) -> tuple[UpdateDescription, BlobRef | None]:
         """Return the description of `upload`, and its stored preview if the pool has previews."""
         context, store = self._context, self._context.store
-        if not has_previews(context.parameters, context.spec.value_count):
-            return await upload.describe_file(seeds, None), None
+        is_screened = upload.message.key in seeds.screened_workers
+        encoder = create_preview_encoder(
+            context.parameters, context.spec.value_count, seeds.challenge, is_screened=is_screened
+        )
+        if encoder is None:
+            return await upload.describe_file(seeds), None
         location = Location(BlobKind.SUM, upload.message.body.round_number)
         with store.disk.create_partial_file(0) as file:
-            description = await upload.describe_file(seeds, file)
+            description = await upload.describe_file(seeds, encoder, file)
             preview = await store.add_file(file, location)
         return description, await self._replicator.store_preview(preview, location)
 

@@ -10,7 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from blake3 import blake3
 
-from hearthline.protocol.arithmetic.previews import CHUNK_LENGTH, PreviewEncoder
+from hearthline.protocol.arithmetic.preview_codec import PreviewEncoder
+from hearthline.protocol.arithmetic.previews import CHUNK_LENGTH
 from hearthline.protocol.arithmetic.sketch import ChecksumAndSketchBuilder
 from hearthline.protocol.arithmetic.tensors import find_update_header
 from hearthline.protocol.crypto import Signed
@@ -101,13 +102,16 @@ class Upload:
             raise RefusedError(ErrorCode.REVEAL_MISMATCH, "row_gains are not the committed ones")
 
     async def describe_file(
-        self, seeds: RoundSeeds, preview_file: PartialFile | None
+        self,
+        seeds: RoundSeeds,
+        encoder: PreviewEncoder | None = None,
+        preview_file: PartialFile | None = None,
     ) -> UpdateDescription:
         """Read the complete, flushed file once, and append its preview to `preview_file`.
 
         The bytes are hashed again, since the disk may not return those that were received.
         """
-        hasher, encoder = blake3(self._header), PreviewEncoder(seeds.challenge)
+        hasher = blake3(self._header)
         builder, row_gains = ChecksumAndSketchBuilder(seeds.checksum, seeds.challenge), bytearray()
 
         def read_values(start: int, end: int) -> list[bytes]:
@@ -119,7 +123,7 @@ class Upload:
                     data = values.data.cast("B")
                     hasher.update(data[: file.readinto(data)])
                     builder.add_values(values)
-                    preview_parts += [encoder.encode_chunk(values)] if preview_file else []
+                    preview_parts += [encoder.encode_chunk(values)] if encoder else []
                 row_gains.extend(file.read() if end == self._value_count else b"")
             return preview_parts
 
@@ -131,7 +135,7 @@ class Upload:
                 await preview_file.drain()
         if hasher.update(row_gains).hexdigest() != self.message.body.digest:
             raise RefusedError(ErrorCode.UNAVAILABLE, "the node's disk corrupted the upload")
-        if preview_file is not None:
+        if encoder and preview_file:
             preview_file.append(encoder.encode_trailer(bytes(row_gains)))
         return UpdateDescription(*builder.compute_results())
 

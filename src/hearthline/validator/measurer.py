@@ -1,4 +1,4 @@
-"""Measures and checks updates as they are revealed, at most once across restarts."""
+"""Measures and checks updates as they are revealed. A restart repeats no model pass."""
 
 import asyncio
 from collections.abc import Iterable, Sequence
@@ -7,15 +7,16 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
+from hearthline.model.gains import GainMeter
 from hearthline.model.scorer import ScoringRequest, UpdateScorer
-from hearthline.protocol.arithmetic.previews import encode_preview
-from hearthline.protocol.arithmetic.tensors import Buffer, decode_update
+from hearthline.protocol.arithmetic.preview_codec import derive_measured_file
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS
 from hearthline.protocol.committees.tasks import ScoringStarted, UpdateRevealed
 from hearthline.protocol.committees.votes import Row
 from hearthline.protocol.crypto import Digest, hash_tagged
 from hearthline.protocol.records import RoundOpening
-from hearthline.protocol.scoring.measurements import Measurement
+from hearthline.protocol.scoring.measurements import Measurement, RowCheck
 from hearthline.protocol.shards import Shard
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
@@ -23,6 +24,9 @@ from hearthline.validator.executors import ScorerFactory
 from hearthline.validator.row_checks import RowChecks
 from hearthline.validator.threads import JobPriority
 from hearthline.validator.usage import append_line
+
+# A larger file takes longer to measure than to hand to a thread.
+_MAX_INLINE_SIZE = 2**18
 
 
 class _SavedRow(msgspec.Struct, frozen=True):
@@ -85,6 +89,7 @@ class Measurer:
         self._row_checks = row_checks
         self._group = group
         self._scorer: asyncio.Future[tuple[ScorerFactory, MeasurementFile]] = asyncio.Future()
+        self._meter: asyncio.Future[GainMeter] = asyncio.Future()
         self._batch_size = 1
         self._saved_rows: dict[Digest, Row] = {}
         self._rows: dict[int, asyncio.Task[Row]] = {}  # by update index
@@ -108,6 +113,11 @@ class Measurer:
         file = MeasurementFile(self._context.directory / "measurements.jsonl", inputs_digest)
         self._saved_rows = file.load_rows()
         return file
+
+    def set_meter(self, meter: GainMeter) -> None:
+        """Start measuring the updates that are not screened."""
+        if not self._meter.done():
+            self._meter.set_result(meter)
 
     async def set_scorer(self, create_scorer: ScorerFactory, file: MeasurementFile) -> None:
         """Build the scorer in every executor, start measuring, and save the rows in `file`."""
@@ -143,9 +153,9 @@ class Measurer:
         if row := self._rows_by_file.get((update.shard, update.measured_blob.digest)):
             return row[: len(Measurement._fields)]
         data = await self._fetch_file(update, is_high_priority=True)
-        requests = [
-            ScoringRequest(update.shard, np.frombuffer(data, np.uint8), None, update.is_screened)
-        ]
+        if not update.is_screened:
+            return await self._measure_gain(update, data)
+        requests = [ScoringRequest(update.shard, np.frombuffer(data, np.uint8))]
         create_scorer, _ = await asyncio.shield(self._scorer)
         async with self._context.threads.reserve_executor(JobPriority.VOTE) as executor:
             rows = await executor.call_with_scorer(
@@ -165,11 +175,18 @@ class Measurer:
     async def _fetch_file(self, update: UpdateRevealed, is_high_priority: bool = False) -> Buffer:
         context = self._context
 
-        async def compute_preview() -> bytes:
+        async def compute_preview() -> Buffer:
             seed = (await context.coordinator.get_challenge(self._opening.round_number)).seed
             data = await self._downloads.fetch_blob(update.blob)
-            arrays = decode_update(context.job.model, update.shard.sequence_count, data)
-            return await asyncio.to_thread(b"".join, encode_preview(seed, *arrays))
+            inputs = (
+                self._opening.parameters,
+                context.job.model,
+                seed,
+                update.shard.sequence_count,
+            )
+            return await asyncio.to_thread(
+                derive_measured_file, *inputs, data, is_screened=update.is_screened
+            )
 
         return await self._downloads.fetch_update(
             update.measured_blob,
@@ -182,11 +199,22 @@ class Measurer:
     ) -> ScoringRequest:
         data = await self._fetch_file(update, priority is not JobPriority.REPEAT)
         check = await self._row_checks.prepare_check(update, data, priority)
-        return ScoringRequest(
-            update.shard, np.frombuffer(data, np.uint8), check, update.is_screened
-        )
+        return ScoringRequest(update.shard, np.frombuffer(data, np.uint8), check)
+
+    async def _measure_gain(self, update: UpdateRevealed, data: Buffer) -> Measurement:
+        meter, count = await asyncio.shield(self._meter), update.shard.sequence_count
+        if len(data) <= _MAX_INLINE_SIZE:
+            return meter.measure_file(count, data).measurement
+        return (await asyncio.to_thread(meter.measure_file, count, data)).measurement
 
     async def _score_update(self, update: UpdateRevealed) -> Row:
+        if update.is_screened:
+            return await self._screen_update(update)
+        await self._fetch_file(update)
+        await asyncio.shield(self._meter)  # until then, only the bounded buffers hold the file
+        return (*await self._measure_gain(update, await self._fetch_file(update)), *RowCheck())
+
+    async def _screen_update(self, update: UpdateRevealed) -> Row:
         key = hash_tagged(
             "saved-update", update.shard, update.measured_blob.digest, update.check_seed
         )

@@ -12,12 +12,13 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
+from hearthline.model.gains import GainMeter
 from hearthline.model.network import compute_merged_loss, count_targets, quantize_loss
 from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
-from hearthline.protocol.arithmetic.previews import compute_preview_size, has_previews
-from hearthline.protocol.arithmetic.tensors import build_update_header, decode_mean, encode_sum
+from hearthline.protocol.arithmetic.previews import compute_measured_size, has_previews
+from hearthline.protocol.arithmetic.tensors import decode_mean, encode_sum
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.costs import (
     compute_row_gradients_size,
@@ -304,13 +305,15 @@ class ValidatorRound:
         count = compute_updates_per_validator(
             opening.parameters, len(opening.validators), commit_count
         )
-        _, size = build_update_header(self.spec, opening.procedure.shard_sequence_count)
-        if self._has_previews:
-            size = compute_preview_size(self.spec, opening.procedure.shard_sequence_count)
+        measure = functools.partial(
+            compute_measured_size, opening.parameters, self.spec.value_count
+        )
+        size = len(commits) * measure(is_screened=True)
+        size += max(0, count - len(commits)) * measure(is_screened=False)
         gradients_size = compute_row_gradients_size(self.spec, (await self.fetch_challenge()).rules)
-        await self._buffers.reserve_memory(count * size + len(commits) * gradients_size)
+        await self._buffers.reserve_memory(size + len(commits) * gradients_size)
         training_size = sum(item.training.size for item in opening.data if not item.is_withdrawn)
-        if WHOLE_TRAINING_SET_DIVISOR * training_size <= count * size:
+        if WHOLE_TRAINING_SET_DIVISOR * training_size <= count * 2 * self.spec.value_count:
             await context.assets.prefetch_segments(opening.data)
         await self._row_checks.precompute_gradients(commits)
 
@@ -341,12 +344,14 @@ class ValidatorRound:
             self._call_once(self._fetch_batch, event.batch, 0),
             self.downloads.fetch_blob(event.gradient, is_relayed=True),
         )
+        gradient = decode_mean(self.spec, data)
+        self._measurer.set_meter(await asyncio.to_thread(GainMeter, self.spec, challenge, gradient))
         create_scorer = functools.partial(
             UpdateScorer,
             adapter=adapter,
             challenge=challenge,
             batch_tokens=tokens,
-            gradient=decode_mean(self.spec, data),
+            gradient=gradient,
         )
         await self._measurer.set_scorer(create_scorer, file)
 

@@ -1,42 +1,30 @@
-"""Previews: 4-bit copies of large updates, which committees measure instead of the updates.
+"""Previews: small, lossy copies of large updates, which committees measure instead of the updates.
 
-Rounding is stochastic, under a seed that is disclosed only after the commitment. A linear
-function of a preview is therefore an unbiased estimate, whatever the worker has chosen. Only the
-validator that sums an accepted update reads all of its bytes.
+A *rounded* preview has each value in 4 bits. A *folded* one first adds the update's rows, under
+random rotations and signs, to a count sketch. That keeps only its product with a gradient that is
+folded alike, which is all that an unscreened update needs. The seed is disclosed only after the
+commitment, so a product with either is an unbiased estimate, whatever the worker has chosen.
 """
 
-from collections.abc import Iterator
+import enum
 from math import isqrt
-from typing import NamedTuple
 
-import numpy as np
-from numpy.typing import NDArray
-
-from hearthline.protocol.arithmetic.tensors import Buffer
-from hearthline.protocol.crypto import Seed, expand_seed
-from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 
 MAX_ROW_MARGIN_PERCENT = 13  # about a quarter of the excess that the shard test requires
+CHUNK_LENGTH = 2**18  # values that are encoded at once
+GROUP_LENGTH = 64  # values that share a scale
+FOLDED_LENGTH = CHUNK_LENGTH
 
 _MARGIN_FACTOR = 2400  # eight standard errors, in percent
-_GROUP_LENGTH = 64  # values that share a scale
-_GROUP_COUNT = 4096  # per chunk
-CHUNK_LENGTH = _GROUP_COUNT * _GROUP_LENGTH
-_MAX_CODE = 7  # in magnitude
-_MIN_CODES = np.full(CHUNK_LENGTH, -_MAX_CODE, np.int8)  # `maximum` is slow with a scalar
-_GROUP_STARTS = np.arange(0, CHUNK_LENGTH, _GROUP_LENGTH)
-_NORM_PART_LENGTH = 2**13  # for more, OpenBLAS starts threads
-_CHUNK_DTYPE = np.dtype([("scales", "<i2", (_GROUP_COUNT, 1)), ("codes", "u1", CHUNK_LENGTH // 2)])
+_MIN_LIMITED_VALUE_COUNT = 8_000_000  # with fewer, a rounded preview is not worth a short shard
 
 
-class Preview(NamedTuple):
-    """An update's rounded values, with its exact row gains and norm."""
+class PreviewFormat(enum.Enum):
+    """Each value is the size of a scale, and of a decoded value, in bytes."""
 
-    values: NDArray[np.int16]
-    row_gains: NDArray[np.int32]
-    norm: int
+    ROUNDED = 2
+    FOLDED = 4
 
 
 def compute_row_margin_percent(parameters: Parameters, value_count: int) -> int:
@@ -47,79 +35,55 @@ def compute_row_margin_percent(parameters: Parameters, value_count: int) -> int:
     return 1 + isqrt(_MARGIN_FACTOR**2 * parameters.training.shard_sequence_count // value_count)
 
 
-def compute_max_previewed_shard(value_count: int) -> int:
-    """Return the largest `shard_sequence_count` whose margin is within MAX_ROW_MARGIN_PERCENT."""
-    return (MAX_ROW_MARGIN_PERCENT**2 * value_count - 1) // _MARGIN_FACTOR**2
+def limit_default_shard(parameters: Parameters, value_count: int, sequence_count: int) -> int:
+    """Return `sequence_count`, or less if a very large update would get no rounded preview."""
+    if value_count < _MIN_LIMITED_VALUE_COUNT or not has_previews(parameters, value_count):
+        return sequence_count
+    return min(sequence_count, (MAX_ROW_MARGIN_PERCENT**2 * value_count - 1) // _MARGIN_FACTOR**2)
 
 
 def has_previews(parameters: Parameters, value_count: int) -> bool:
-    """Return whether committees measure previews: only if that leaves row checks useful."""
-    return (
-        2 * value_count >= parameters.min_preview_update_size
-        and compute_row_margin_percent(parameters, value_count) <= MAX_ROW_MARGIN_PERCENT
-    )
+    """Return whether updates get previews, so that a member may lack the update itself."""
+    return 2 * value_count >= parameters.min_preview_update_size
 
 
-def compute_preview_size(spec: ModelSpec, sequence_count: int) -> int:
-    """Return the bytes of a preview: its chunks, the row gains and the norm."""
-    return -(-spec.value_count // CHUNK_LENGTH) * _CHUNK_DTYPE.itemsize + 4 * sequence_count + 8
+def choose_preview_format(
+    parameters: Parameters, value_count: int, *, is_screened: bool
+) -> PreviewFormat | None:
+    """Return what committees read of an update; None for the update itself."""
+    if not has_previews(parameters, value_count):
+        return None
+    if not is_screened and value_count >= 2 * FOLDED_LENGTH:
+        return PreviewFormat.FOLDED
+    is_checkable = compute_row_margin_percent(parameters, value_count) <= MAX_ROW_MARGIN_PERCENT
+    return PreviewFormat.ROUNDED if is_checkable else None
 
 
-class PreviewEncoder:
-    """Returns the consecutive parts of an update's preview, which are equal on every platform."""
-
-    def __init__(self, seed: Seed) -> None:
-        self._seed = seed
-        self._start = self._squared_norm = 0
-
-    def encode_chunk(self, values: NDArray[np.int16]) -> bytes:
-        """Encode the next `CHUNK_LENGTH` values, or fewer at the end."""
-        if len(values) < CHUNK_LENGTH:
-            values = np.pad(values, (0, CHUNK_LENGTH - len(values)))
-        for part in values.reshape(-1, _NORM_PART_LENGTH):
-            floats = part.astype(np.float64)
-            self._squared_norm += int(floats @ floats)  # exact: at most 2**43
-        fixed = np.abs(values)
-        maxima = np.maximum.reduceat(fixed.view(np.uint16), _GROUP_STARTS).astype(np.float32)
-        scales = np.ceil(maxima / _MAX_CODE).clip(1, np.iinfo(np.int16).max // _MAX_CODE)
-        groups = values.astype(np.float32).reshape(_GROUP_COUNT, _GROUP_LENGTH)
-        groups *= 256 / scales[:, None]
-        fixed[:] = np.rint(groups, out=groups).ravel()  # with 8 fractional bits
-        noise = expand_seed(self._seed, CHUNK_LENGTH, "preview", self._start)
-        fixed += np.frombuffer(noise, np.uint8)
-        fixed >>= 8
-        codes = np.maximum(fixed.astype(np.int8), _MIN_CODES) + _MAX_CODE
-        low, high = codes.view(np.uint8).reshape(2, -1)
-        self._start += CHUNK_LENGTH
-        return b"".join([scales.astype("<i2").tobytes(), (low + 16 * high).tobytes()])
-
-    def encode_trailer(self, row_gains: bytes) -> bytes:
-        """Return the last part, which holds `row_gains` and the norm."""
-        return row_gains + isqrt(self._squared_norm).to_bytes(8, "little")
+def count_preview_values(preview_format: PreviewFormat, value_count: int) -> int:
+    """Return the number of codes in a preview: a whole number of pairs of groups."""
+    if preview_format is PreviewFormat.FOLDED:
+        return FOLDED_LENGTH
+    return value_count + -value_count % (2 * GROUP_LENGTH)
 
 
-def encode_preview(
-    seed: Seed, values: NDArray[np.int16], row_gains: NDArray[np.int32]
-) -> Iterator[bytes]:
-    """Yield the consecutive parts of the preview of an update that is in memory."""
-    encoder = PreviewEncoder(seed)
-    for start in range(0, len(values), CHUNK_LENGTH):
-        yield encoder.encode_chunk(values[start : start + CHUNK_LENGTH])
-    yield encoder.encode_trailer(row_gains.tobytes())
+def compute_preview_size(
+    preview_format: PreviewFormat, value_count: int, sequence_count: int
+) -> int:
+    """Return the bytes of a preview: its scales and codes, the row gains and the norm."""
+    count = count_preview_values(preview_format, value_count)
+    return count // GROUP_LENGTH * preview_format.value + count // 2 + 4 * sequence_count + 8
 
 
-def decode_preview(spec: ModelSpec, sequence_count: int, data: Buffer) -> Preview:
-    """Decode the preview of an update that was trained on `sequence_count` sequences."""
-    if len(data) != (size := compute_preview_size(spec, sequence_count)):
-        raise RefusedError(ErrorCode.MALFORMED, f"preview has {len(data)} bytes, expected {size}")
-    chunks = np.frombuffer(data, _CHUNK_DTYPE, -(-spec.value_count // CHUNK_LENGTH))
-    values = np.empty((len(chunks), _GROUP_COUNT, _GROUP_LENGTH), np.int16)
-    for groups, scales, codes in zip(values, chunks["scales"], chunks["codes"], strict=True):
-        low, high = groups.reshape(2, -1)
-        low[:], high[:] = codes & 15, codes >> 4
-        groups -= _MAX_CODE
-        groups *= scales
-    row_gains = np.frombuffer(data, "<i4", sequence_count, chunks.nbytes)
-    return Preview(
-        values.ravel()[: spec.value_count], row_gains, int.from_bytes(data[-8:], "little")
-    )
+def find_preview_format(value_count: int, sequence_count: int, size: int) -> PreviewFormat | None:
+    """Return the format of a preview of `size` bytes; None if no preview has that size."""
+    formats = list(PreviewFormat) if value_count >= 2 * FOLDED_LENGTH else [PreviewFormat.ROUNDED]
+    sizes = {compute_preview_size(item, value_count, sequence_count): item for item in formats}
+    return sizes.get(size)
+
+
+def compute_measured_size(parameters: Parameters, value_count: int, *, is_screened: bool) -> int:
+    """Return the bytes that a member reads to measure an update, without its row gains."""
+    preview_format = choose_preview_format(parameters, value_count, is_screened=is_screened)
+    if preview_format is None:
+        return 2 * value_count
+    return compute_preview_size(preview_format, value_count, 0)

@@ -77,7 +77,8 @@ class AttemptContext:
         self.repeated_row_counts: Counter[int] = Counter()  # that each validator has yet to check
         self.changed_leaf_indexes: set[int] = set()  # since the leaves were last advanced
         self.download_ms = registry.costs.estimate_transfer_ms(registry.costs.update_size)
-        self.read_ms = registry.costs.estimate_transfer_ms(registry.costs.read_size)
+        self._screened_read_ms = registry.costs.estimate_transfer_ms(registry.costs.read_size)
+        self._unscreened_read_ms = registry.costs.estimate_transfer_ms(registry.costs.min_read_size)
         token_count = self.rules.tokens_per_update + self.rules.row_tokens_per_update
         self.measure_ms = registry.costs.estimate_compute_ms(token_count)
         self._slice_ms = registry.costs.estimate_compute_ms(self.rules.tokens_per_update)
@@ -86,14 +87,15 @@ class AttemptContext:
         """Add the work on a revealed update to the backlog of each of `validators`."""
         backlog, clock_ms = self.backlog, self.registry.clock_ms
         if not update.is_screened:
-            backlog.add_work(validators, clock_ms, self.read_ms, self.registry.costs.product_ms)
+            compute_ms = self.registry.costs.product_ms
+            backlog.add_work(validators, clock_ms, self._unscreened_read_ms, compute_ms)
             return
         checkers = self.draws.list_checkers(update.update_index, validators)
         prepared = self.precomputation.record_arrival(checkers, update.update_index, backlog)
         if unprepared := [item for item in checkers if item not in prepared]:
-            backlog.add_work(unprepared, clock_ms, self.read_ms, self.measure_ms)
+            backlog.add_work(unprepared, clock_ms, self._screened_read_ms, self.measure_ms)
             validators = [item for item in validators if item not in unprepared]
-        backlog.add_work(validators, clock_ms, self.read_ms, self._slice_ms)
+        backlog.add_work(validators, clock_ms, self._screened_read_ms, self._slice_ms)
 
     def estimate_report_ms(self, validator: int) -> int:
         """Return when `validator` has worked off its backlog, including an incomplete pass."""

@@ -1,6 +1,6 @@
 """The tokens of each kind of work, and the time that the slowest supported validator needs."""
 
-from hearthline.protocol.arithmetic.previews import has_previews
+from hearthline.protocol.arithmetic.previews import compute_measured_size, has_previews
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.declarations import build_row_gradient_dtype
@@ -17,11 +17,12 @@ def compute_updates_per_validator(
     return -(-update_count * min(parameters.committee_size, validator_count) // validator_count)
 
 
-def compute_read_size(parameters: Parameters, update_size: int) -> int:
+def compute_read_size(parameters: Parameters, update_size: int, *, is_screened: bool) -> int:
     """Return the mean bytes that a member downloads per update: one member also sums it."""
     if not has_previews(parameters, update_size // 2):
         return update_size
-    return update_size * 17 // 64 + update_size // parameters.committee_size
+    size = compute_measured_size(parameters, update_size // 2, is_screened=is_screened)
+    return size + update_size // parameters.committee_size
 
 
 def compute_row_gradients_size(spec: ModelSpec, rules: ScoringRules) -> int:
@@ -53,7 +54,8 @@ class CostModel:
 
     def __init__(self, spec: ModelSpec, parameters: Parameters) -> None:
         self.update_size = 2 * spec.value_count
-        self.read_size = compute_read_size(parameters, self.update_size)
+        self.read_size = compute_read_size(parameters, self.update_size, is_screened=True)
+        self.min_read_size = compute_read_size(parameters, self.update_size, is_screened=False)
         self._batch_token_count = spec.batch_token_count
         self._parameters = parameters
         self.product_ms = self.estimate_compute_ms(PRODUCT_TOKEN_COUNT)

@@ -5,12 +5,20 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
+from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.batch_usage import sort_round_batches
 from hearthline.protocol.committees.attempt import RevealStage
 from hearthline.protocol.committees.committees import ClosedCommits, Committees, RevealedUpdate
 from hearthline.protocol.committees.entries import MeanEntry
 from hearthline.protocol.committees.records import TreeView
-from hearthline.protocol.crypto import Digest, Seed, Signed, derive_round_seed, hash_tagged
+from hearthline.protocol.crypto import (
+    Digest,
+    PublicKey,
+    Seed,
+    Signed,
+    derive_round_seed,
+    hash_tagged,
+)
 from hearthline.protocol.entries import ModelEntry, RevealEntry
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.genesis import BlobRef, ModelSpec
@@ -105,6 +113,7 @@ class Round:
         self.committees = Committees(spec, opening, self.seed)
         self.challenge: RoundChallenge | None = None
         self.screened_indexes: set[int] = set()
+        self.screened_workers = frozenset[PublicKey]()  # if updates get previews
         self.disclosed_batches = DisclosedBatches()
         self.reused_batches: tuple[BatchId, ...] = ()
         self.final_model: FinalModel | None = None
@@ -385,6 +394,8 @@ class Round:
         self.screened_indexes = screened = select_screened_indexes(
             self.seed, keys, standings, self._pool.established.list_flagged_keys(), quota
         )
+        if has_previews(opening.parameters, self._spec.value_count):
+            self.screened_workers = frozenset(keys[index] for index in screened)
         rules = compute_rules(self._spec, opening, len(screened))
         self.challenge = RoundChallenge(derive_challenge_seed(self.seed), rules)
         if shards:

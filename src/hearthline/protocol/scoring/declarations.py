@@ -11,8 +11,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.protocol.arithmetic.previews import compute_preview_size
-from hearthline.protocol.arithmetic.tensors import Buffer, build_update_header, decode_update
+from hearthline.protocol.arithmetic.previews import find_preview_format
+from hearthline.protocol.arithmetic.tensors import Buffer, decode_update
 from hearthline.protocol.crypto import Seed
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import ModelSpec, count_training_sequences
@@ -52,8 +52,7 @@ def read_row_gains(
     """Return the declared gains in an update file or its preview; None if `data` is malformed."""
     if not rules.min_sequence_count <= sequence_count <= rules.shard_sequence_count:
         return None
-    is_preview = len(data) != build_update_header(spec, sequence_count)[1]
-    if is_preview and len(data) == compute_preview_size(spec, sequence_count):
+    if find_preview_format(spec.value_count, sequence_count, len(data)):
         return np.frombuffer(data, "<i4", sequence_count, len(data) - 8 - 4 * sequence_count)
     try:
         return decode_update(spec, sequence_count, data)[1]

@@ -11,7 +11,10 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from hearthline.protocol.arithmetic.previews import compute_row_margin_percent, has_previews
+from hearthline.protocol.arithmetic.previews import (
+    choose_preview_format,
+    compute_row_margin_percent,
+)
 from hearthline.protocol.committees.partial_replays import can_outlast_report_delay
 from hearthline.protocol.committees.replays import (
     count_announced_replays,
@@ -285,7 +288,7 @@ def build_rules(
     row_tolerance = 4 * _compute_rounding_tolerance(reference, spec.sequence_length)
     row_tolerance += reference.spread // 1000
     row_margin_percent = 2
-    if has_previews(parameters, spec.value_count):
+    if choose_preview_format(parameters, spec.value_count, is_screened=True):
         row_margin_percent += compute_row_margin_percent(parameters, spec.value_count)
     max_row_error = row_tolerance * 5 // 4 + reference.spread * row_margin_percent // 100
     if spec.value_count >= MIN_INT8_VALUE_COUNT:
