@@ -35,8 +35,8 @@ from hearthline.protocol.arithmetic.merge import (
     apply_momentum,
     apply_step,
     compute_mean,
-    compute_weighted_sum,
 )
+from hearthline.protocol.arithmetic.merge_kernels import compute_weighted_sum
 from hearthline.protocol.arithmetic.preview_codec import derive_measured_file
 from hearthline.protocol.arithmetic.sketch import compute_sketch, is_sketch_close
 from hearthline.protocol.arithmetic.tensors import Buffer, decode_update

@@ -7,7 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 
 from devtools.study.results import UpdateOutcome
-from hearthline.protocol.arithmetic.merge import compute_mean, compute_weighted_sum
+from hearthline.protocol.arithmetic.merge import compute_mean
+from hearthline.protocol.arithmetic.merge_kernels import compute_weighted_sum
 from hearthline.protocol.committees.sample_rules import COLLUDING_PERCENT, PAUSED_PERCENT
 from hearthline.protocol.crypto import PublicKey, hash_tagged
 

@@ -8,7 +8,8 @@ from nacl.signing import SigningKey
 
 from devtools.simulation import world
 from hearthline.protocol.arithmetic import tensors
-from hearthline.protocol.arithmetic.merge import MAX_WEIGHT, compute_mean, compute_weighted_sum
+from hearthline.protocol.arithmetic.merge import MAX_WEIGHT, compute_mean
+from hearthline.protocol.arithmetic.merge_kernels import compute_weighted_sum
 from hearthline.protocol.crypto import is_signature_valid, sign_message
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import TensorSpec

@@ -3,7 +3,8 @@ import itertools
 import numpy as np
 import pytest
 
-from hearthline.protocol.arithmetic.merge import combine_checksums, compute_weighted_sum
+from hearthline.protocol.arithmetic.merge import combine_checksums
+from hearthline.protocol.arithmetic.merge_kernels import compute_weighted_sum
 from hearthline.protocol.arithmetic.sketch import (
     BLOCK_LENGTH,
     CHECKSUM_MODULUS,

@@ -32,7 +32,7 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_to_store
 from hearthline.protocol import entries
 from hearthline.protocol.arithmetic import tensors
-from hearthline.protocol.arithmetic.merge import compute_weighted_sum
+from hearthline.protocol.arithmetic.merge_kernels import compute_weighted_sum
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.input_digests import build_claim, compute_sum_input_digest
 from hearthline.protocol.crypto import Signed, compute_digest, get_public_key, sign_message

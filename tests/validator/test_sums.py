@@ -7,7 +7,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from devtools.simulation import world
-from hearthline.protocol.arithmetic.merge import WeightedSum
+from hearthline.protocol.arithmetic.merge_kernels import WeightedSum
 from hearthline.protocol.arithmetic.tensors import encode_sum, encode_update
 from hearthline.protocol.committees.entries import SumPart
 from hearthline.protocol.committees.tasks import SumInput, SumTask
@@ -90,7 +90,7 @@ async def test_only_the_last_input_is_added_after_its_download(monkeypatch):
         return encode_sum(np.arange(10) * int(blob.digest))
 
     monkeypatch.setattr(WeightedSum, "add_terms", record_terms)
-    monkeypatch.setattr("hearthline.protocol.arithmetic.merge._BLOCK_LENGTH", 4)
+    monkeypatch.setattr("hearthline.protocol.arithmetic.merge_kernels._BLOCK_LENGTH", 4)
     inputs = tuple(SumInput(BlobRef(digest, 0), 0, 10, weight=5) for digest in "21")
     async with asyncio.TaskGroup() as group:
         sums = SumComputer(SPEC, SimpleNamespace(fetch_blob=fetch_blob), group)

@@ -17,7 +17,7 @@ from numpy.typing import NDArray
 
 from hearthline.client.failover import cancel_task
 from hearthline.client.home import HomeClient
-from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
+from hearthline.protocol.arithmetic.merge_kernels import apply_mean
 from hearthline.protocol.arithmetic.packing import unpack_blocks
 from hearthline.protocol.arithmetic.tensors import (
     build_mean_header,
@@ -32,12 +32,11 @@ from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.rounds.admission import compute_cutoff_ms
 
-# A model takes 7 ms per million values. From this size on, that of the largest step, which is the
+# A model takes 2 ms per million values. From this size on, that of the largest step, which is the
 # likeliest, is computed during the vote.
 MIN_SPECULATION_VALUE_COUNT = 2**22
 
 _BLOCKING_CUTOFF_SHARE = 0.2  # for which a download may delay the next round's reservation
-_BLOCK_LENGTH = 2**16  # values; temporaries then stay in the CPU cache
 
 _logger = logging.getLogger(__name__)
 
@@ -158,13 +157,8 @@ def _decode_mean(spec: ModelSpec, data: bytes) -> NDArray[np.int16]:
 
 def _compute_model(spec: ModelSpec, inputs: _ModelInputs, step: int) -> HeldModel:
     base, mean, momentum = inputs
-    adapter, velocity = np.empty(len(mean), "<f4"), np.empty(len(mean), np.int32)
+    adapter, velocity = apply_mean(spec, base.adapter, base.velocity, mean, momentum, step)
     hasher = blake3(build_model_header(spec)[0])
-    for start in range(0, len(mean), _BLOCK_LENGTH):
-        block = slice(start, start + _BLOCK_LENGTH)
-        previous_velocity = None if base.velocity is None else base.velocity[block]
-        direction, velocity[block] = apply_momentum(mean[block], previous_velocity, momentum)
-        adapter[block] = apply_step(spec, base.adapter[block], direction, step)
-        hasher.update(adapter[block].data.cast("B"))
+    hasher.update(adapter.data.cast("B"))
     adapter.flags.writeable = False
     return HeldModel(hasher.hexdigest(), adapter, velocity)

@@ -14,8 +14,8 @@ from hearthline.protocol.arithmetic.merge import (
     apply_momentum,
     apply_step,
     compute_mean,
-    compute_weighted_sum,
 )
+from hearthline.protocol.arithmetic.merge_kernels import compute_weighted_sum
 from hearthline.protocol.arithmetic.preview_codec import derive_measured_file, encode_preview
 from hearthline.protocol.arithmetic.previews import CHUNK_LENGTH, PreviewFormat
 from hearthline.protocol.arithmetic.sketch import compute_sketch

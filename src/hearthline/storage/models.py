@@ -16,7 +16,7 @@ from numpy.typing import NDArray
 
 from hearthline.client.retries import compute_backoff_s
 from hearthline.client.storage import JOIN_NODE_COUNT
-from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
+from hearthline.protocol.arithmetic.merge_kernels import apply_mean
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
 from hearthline.protocol.arithmetic.tensors import (
     build_mean_header,
@@ -156,8 +156,15 @@ class ModelBuilder:
 
         def append_outputs(mean_block: NDArray[np.int16]) -> None:
             previous_velocity = next(velocities) if velocities else None
-            direction, velocity = apply_momentum(mean_block, previous_velocity, candidate.momentum)
-            model_file.append(apply_step(spec, next(adapters), direction, candidate.step).tobytes())
+            adapter, velocity = apply_mean(
+                spec,
+                next(adapters),
+                previous_velocity,
+                mean_block,
+                candidate.momentum,
+                candidate.step,
+            )
+            model_file.append(adapter.tobytes())
             if velocity_file in files:
                 velocity_file.append(velocity.tobytes())
 

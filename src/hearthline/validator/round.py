@@ -16,7 +16,7 @@ from hearthline.model.gains import GainMeter
 from hearthline.model.network import compute_merged_loss, count_targets, quantize_loss
 from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
-from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
+from hearthline.protocol.arithmetic.merge_kernels import apply_mean
 from hearthline.protocol.arithmetic.previews import compute_measured_size, has_previews
 from hearthline.protocol.arithmetic.tensors import decode_mean, encode_sum
 from hearthline.protocol.committees import tasks
@@ -267,23 +267,24 @@ class ValidatorRound:
             raise RefusedError(ErrorCode.MALFORMED, f"got batch {actual_id}, expected {batch_id}")
         return decode_held_out_batch(self.spec, self.opening.data, batch)
 
-    async def _fetch_direction(self, mean: BlobRef) -> NDArray[np.int32]:
-        values = decode_mean(self.spec, await self.downloads.fetch_blob(mean, is_relayed=True))
-        _, velocity = await self._call_once(self._fetch_model)
-        momentum = self.opening.procedure.momentum
-        return (await asyncio.to_thread(apply_momentum, values, velocity, momentum))[0]
+    async def _fetch_mean(self, mean: BlobRef) -> NDArray[np.int16]:
+        return decode_mean(self.spec, await self.downloads.fetch_blob(mean, is_relayed=True))
 
     async def _compute_loss(self, task: tasks.StepTask | tasks.EvaluationTask) -> int:
-        (adapter, _), threads = await self._call_once(self._fetch_model), self.context.threads
+        (adapter, velocity), threads = (
+            await self._call_once(self._fetch_model),
+            self.context.threads,
+        )
         if isinstance(task, tasks.EvaluationTask):
             tokens = await self.context.assets.fetch_evaluation_tokens()
         else:
             batch = self._group.create_task(self._call_once(self._fetch_batch, task.batch, None))
             if task.mean is not None:
-                direction = await self._call_once(self._fetch_direction, task.mean)
+                mean = await self._call_once(self._fetch_mean, task.mean)
                 self._record_stage(task.task_id, "downloaded")
-                adapter = await asyncio.to_thread(
-                    apply_step, self.spec, adapter, direction, task.step
+                momentum = self.opening.procedure.momentum
+                adapter, _ = await asyncio.to_thread(
+                    apply_mean, self.spec, adapter, velocity, mean, momentum, task.step
                 )
             tokens = np.split(await batch, task.part_count)[task.part_index]
         count, priority = len(threads.executors), JobPriority.VOTE

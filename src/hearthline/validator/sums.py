@@ -8,7 +8,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from hearthline.client.storage import JOIN_NODE_COUNT, StorageClient
-from hearthline.protocol.arithmetic.merge import WeightedSum
+from hearthline.protocol.arithmetic.merge_kernels import WeightedSum
 from hearthline.protocol.arithmetic.tensors import decode_sum, decode_update
 from hearthline.protocol.committees.tasks import SumInput, SumTask, UploadTask
 from hearthline.protocol.crypto import Digest
@@ -81,7 +81,7 @@ class SumComputer:
             await asyncio.to_thread(total.add_terms, terms)
             for digest in arrived if is_full else ():
                 del fetches[digest]
-        return total.compute_values()
+        return total.get_values()
 
     def _has_room(self) -> bool:
         held = (fetch for fetches in self._fetches.values() for fetch in fetches.values())

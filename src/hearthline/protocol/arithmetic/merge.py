@@ -13,50 +13,6 @@ MAX_WEIGHT = 1023
 STEP_DENOMINATOR = 1000
 MOMENTUM_DENOMINATOR = 1000
 
-_BLOCK_LENGTH = 2**18  # of the products that exist at once; they stay in the cache
-
-Terms = Iterable[tuple[NDArray[np.signedinteger[Any]], int]]  # values and their weight
-
-
-class WeightedSum:
-    """The exact sum of `values * weight` over the terms so far."""
-
-    def __init__(self, value_count: int) -> None:
-        # int32 is 2.5x faster, so terms collect there for as long as no value can overflow.
-        self._partial, self._partial_bound = np.zeros(value_count, np.int32), 0
-        self._total: NDArray[np.int64] | None = None
-
-    def add_terms(self, terms: Terms) -> None:
-        """Add `terms`."""
-        for values, weight in terms:
-            bound = abs(int(weight)) << (8 * values.itemsize - 1)
-            if bound >= 2**31:
-                self._add_to_total(values if weight == 1 else values * np.int64(weight))
-                continue
-            if self._partial_bound + bound >= 2**31:
-                self._add_to_total(self._partial)
-                self._partial[:], self._partial_bound = 0, 0
-            for start in range(0, len(self._partial), _BLOCK_LENGTH):
-                block = slice(start, start + _BLOCK_LENGTH)
-                self._partial[block] += np.multiply(values[block], weight, dtype=np.int32)
-            self._partial_bound += bound
-
-    def compute_values(self) -> NDArray[np.signedinteger[Any]]:
-        """Return the sum, as int32 or int64. Add no terms afterwards."""
-        return self._partial if self._total is None else self._total + self._partial
-
-    def _add_to_total(self, values: NDArray[np.signedinteger[Any]]) -> None:
-        if self._total is None:
-            self._total = np.zeros(len(self._partial), np.int64)
-        self._total += values
-
-
-def compute_weighted_sum(value_count: int, terms: Terms) -> NDArray[np.int64]:
-    """Return the exact sum of `values * weight` over `terms`."""
-    total = WeightedSum(value_count)
-    total.add_terms(terms)
-    return total.compute_values().astype(np.int64, copy=False)
-
 
 def compute_mean(total: NDArray[np.signedinteger[Any]], total_weight: int) -> NDArray[np.int16]:
     """Divide `total` by `total_weight`, rounding halves up."""
@@ -85,8 +41,12 @@ def apply_step(
     """Return `adapter + step / 1000 * direction`; each operation is correctly rounded."""
     if step == 0:
         return adapter
-    factor = np.float32(step / STEP_DENOMINATOR * 2.0**-spec.scale_exponent)
-    return adapter + direction.astype(np.float32) * factor
+    return adapter + direction.astype(np.float32) * compute_step_factor(spec, step)
+
+
+def compute_step_factor(spec: ModelSpec, step: int) -> np.float32:
+    """Return what `step` multiplies a direction by."""
+    return np.float32(step / STEP_DENOMINATOR * 2.0**-spec.scale_exponent)
 
 
 def combine_checksums(terms: Iterable[tuple[int, int]]) -> int:
