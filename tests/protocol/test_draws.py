@@ -96,3 +96,12 @@ def test_nothing_public_names_a_member_before_the_round_is_final():
     text = msgspec.json.encode([public[1:], feeds]).decode()
     assert not any(key in text for key in pool.validator_keys)
     assert view.juries and not any(dispute.parties for dispute in view.juries)
+
+
+@pytest.mark.parametrize(
+    ("validator_count", "seat_count", "expected_count"),
+    [(175, 8, 200), (200, 8, 200), (400, 8, 228), (400, 2, 114), (4000, 8, 2285)],
+)
+def test_large_pool_has_fewer_seats_per_validator(validator_count, seat_count, expected_count):
+    parameters = Parameters(seats_per_validator=seat_count)
+    assert len(Draws(SEED, parameters, validator_count, 10).committees) == expected_count

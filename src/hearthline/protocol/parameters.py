@@ -67,7 +67,12 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
 
     committee_size: Annotated[int, describe_setting("Seats per leaf and per sum task.", 1, 64)] = 7
     quorum_size: Annotated[int, describe_setting("Reporters whose median is a score.", 1, 64)] = 4
-    seats_per_validator: Annotated[int, describe_setting("Leaf seats per validator.", 1, 64)] = 8
+    seats_per_validator: Annotated[
+        int,
+        describe_setting(
+            "Leaf seats per validator; fewer, down to 4, beyond 200 committees.", 1, 64
+        ),
+    ] = 8
     jury_size: Annotated[
         int, describe_setting("Seats per jury and per step candidate.", 1, 1000)
     ] = 41

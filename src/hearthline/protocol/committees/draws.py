@@ -13,13 +13,19 @@ from hearthline.protocol.sampling import compute_shuffle, draw_integers
 
 # Updates per committee on which a member shares its check seed with another member, at most.
 SHARED_SEED_COUNT = 12
+# Each seat costs the coordinators a report per wave, so a large pool has fewer seats per validator.
+# Below the minimum, a backup would have too much of a round to measure.
+MAX_COMMITTEE_COUNT = 200
+MIN_SEAT_LIMIT = 4
 
 
 def compute_committee_count(parameters: Parameters, validator_count: int) -> int:
     """Return the number of committees, which does not depend on the number of workers."""
     if validator_count <= parameters.committee_size:
         return 1
-    return validator_count * parameters.seats_per_validator // parameters.committee_size
+    size, seat_count = parameters.committee_size, parameters.seats_per_validator
+    seat_limit = max(MIN_SEAT_LIMIT, MAX_COMMITTEE_COUNT * size // validator_count)
+    return validator_count * min(seat_count, seat_limit) // size
 
 
 def iterate_rotation(order: list[int], offset: int) -> Iterator[int]:
