@@ -25,6 +25,10 @@ MAX_UNSIGNED_SIZE = 2**23  # of the unsigned bodies of a process that wait for t
 SMALL_READ_SIZE = 2**15  # a connection may keep this much of a body outside `MAX_UNSIGNED_SIZE`
 READ_METHODS = (hdrs.METH_GET, hdrs.METH_HEAD)
 
+# TLS delivers a body 32 KiB at a time, and the parser and the handler have a fixed cost per part.
+_BATCH_SIZE = 3 * 2**17
+_BATCH_TIMEOUT_S = 0.01
+
 SignatureCheck = Callable[[RawRequestMessage], bool]
 
 
@@ -85,9 +89,19 @@ class BoundedHttpProtocol(web.RequestHandler):
     _unsigned_size = 0  # of that body, once it is large
     _answered_body: StreamReader = EMPTY_PAYLOAD  # of the latest request that has its response
 
+    _body_size = 0  # the Content-Length of the latest body, if that did not arrive with its head
+    _batch_capacity = 0  # further bytes until `_batch` is parsed; 0 outside an admitted body
+    _batch_timer: asyncio.TimerHandle | None = None
+
     def __init__(self, *arguments: Any, is_signed: SignatureCheck, **options: Any) -> None:
         super().__init__(*arguments, **options)
         self._is_signed = is_signed
+        self._batch: list[bytes] = []
+
+    @property
+    def batched_size(self) -> int:
+        """The bytes of a body that have left the socket, and that its handler cannot read yet."""
+        return sum(map(len, self._batch))
 
     def release_body(self, body: StreamReader) -> None:
         """Stop counting `body` toward `MAX_UNSIGNED_SIZE`: a handler limits it now."""
@@ -96,6 +110,25 @@ class BoundedHttpProtocol(web.RequestHandler):
             self._count_unsigned_body(0)
 
     def data_received(self, data: bytes) -> None:
+        """Parse `data`. That of an admitted body waits for a whole batch, its end or a timeout."""
+        if not (data and self._batch_capacity):
+            return self._parse_data(data)
+        self._batch.append(data)
+        self._batch_capacity -= len(data)
+        if self._batch_capacity <= 0:
+            self._parse_batch()
+        elif self._batch_timer is None:
+            self._batch_timer = self._loop.call_later(_BATCH_TIMEOUT_S, self._parse_batch)
+        return None
+
+    def _parse_batch(self) -> None:
+        if self._batch_timer is not None:
+            self._batch_timer.cancel()
+        data, self._batch = b"".join(self._batch), []
+        self._batch_capacity, self._batch_timer = 0, None
+        self._parse_data(data)
+
+    def _parse_data(self, data: bytes) -> None:
         """Parse `data`, and close the connection beyond `MAX_HEAD_SIZE` or `MAX_UNSIGNED_SIZE`."""
         if self._close or self._payload_parser:  # a WebSocket has its own limits
             return super().data_received(data)
@@ -103,11 +136,14 @@ class BoundedHttpProtocol(web.RequestHandler):
             self._head_size, self._has_complete_head = 0, False
         queued_count, previous_size = len(self._messages), self._latest_body.total_bytes
         super().data_received(data)
-        for message, _ in islice(self._messages, queued_count, None):
+        for message, body in islice(self._messages, queued_count, None):
+            self._body_size = 0
             if isinstance(message, _ErrInfo):  # a reference cycle would keep `data`
                 message.exc.__traceback__ = None
             else:
                 self._is_chunked, self._waiting_head = message.chunked, message
+                if not body.is_eof():
+                    self._body_size = int(message.headers.get(hdrs.CONTENT_LENGTH, 0))
         bodies = [
             self._latest_body,
             *(item[1] for item in islice(self._messages, queued_count, None)),
@@ -132,10 +168,14 @@ class BoundedHttpProtocol(web.RequestHandler):
                 self._refuse_request(_BODY_RESPONSE)
         elif data and self._latest_body is self._answered_body:
             self._discard_answered_body()
+        elif data and self._body_size and not self._waiting_head:
+            self._batch_capacity = min(_BATCH_SIZE, self._body_size - self._latest_body.total_bytes)
         return None
 
     def connection_lost(self, exc: BaseException | None) -> None:
         """Cancel a read, such as a long poll. A write is decided even if its sender has left."""
+        if self._batch:
+            self._parse_batch()
         self.release_body(self._latest_body)
         _unread_responses.remove_response(self._blocked_transport)
         request = self._current_request

@@ -19,6 +19,7 @@ from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.service.admission import AdmissionQueue
 from hearthline.service.connections import wait_for_accept_queues
+from hearthline.service.http_protocol import BoundedHttpProtocol
 from hearthline.storage import timing
 from hearthline.storage.bodies import read_chunks
 from hearthline.storage.context import NodeContext
@@ -52,6 +53,11 @@ class _Body:
     start_s: float = field(default_factory=time.monotonic)
     progress_s: float = field(default_factory=time.monotonic)
     is_awaiting_bytes: bool = True
+
+    def is_being_read(self, since_s: float) -> bool:
+        """Return whether the process has, or since `since_s` had, unprocessed bytes of it."""
+        has_batch = _get_batched_size(self.request) > 0
+        return has_batch or self.progress_s >= since_s or not self.is_awaiting_bytes
 
 
 class Ingress:
@@ -230,7 +236,7 @@ class Ingress:
             await _wait_for_handlers()
             age_s = time.monotonic() - time_s
             if not any(
-                (body.progress_s >= start_s or not body.is_awaiting_bytes)
+                body.is_being_read(start_s)
                 and _get_data_age_s(body.request) + 2 * timing.KERNEL_TICK_MS / 1000 >= age_s
                 for body in self._bodies.intersection(bodies)
             ):
@@ -263,13 +269,18 @@ async def _wait_for_handlers() -> None:
 
 def has_received_body(request: web.Request) -> bool:
     """Return whether this machine has nearly all of the body, so that no other gets it sooner."""
-    size = request.content.total_bytes
+    size = request.content.total_bytes + _get_batched_size(request)
     connection = request.transport and request.transport.get_extra_info("socket")
     if connection:
         with contextlib.suppress(OSError, ValueError):  # the connection is closed
             unread_size = fcntl.ioctl(connection.fileno(), termios.FIONREAD, bytes(4))
             size += int.from_bytes(unread_size, sys.byteorder)
     return size >= _MIN_RECEIVED_SHARE * (request.content_length or 0)
+
+
+def _get_batched_size(request: web.Request) -> int:
+    protocol = request.protocol
+    return protocol.batched_size if isinstance(protocol, BoundedHttpProtocol) else 0
 
 
 def _get_data_age_s(request: web.Request) -> float:
