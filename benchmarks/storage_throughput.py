@@ -3,7 +3,8 @@
 Run from the repository root: python -m benchmarks.storage_throughput DIRECTORY
 
 Each reveal arrives over TLS on a new loopback connection, and gets its fsynced copies. Readers then
-download it on open connections. The figures are medians of the phases that follow a warm-up.
+download it and its preview on open connections. The figures are medians of the phases that follow a
+warm-up. The defaults are the reads of an unscreened update.
 """
 
 import argparse
@@ -20,8 +21,15 @@ from pathlib import Path
 import msgspec
 import psutil
 from blake3 import blake3
+from msgspec.structs import replace
 
+from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage_transport import MESSAGE_HEADER
+from hearthline.local.storage import run_storage_process
+from hearthline.protocol.arithmetic.preview_codec import encode_preview
+from hearthline.protocol.arithmetic.previews import choose_preview_format
+from hearthline.protocol.arithmetic.tensors import decode_update
+from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.genesis import BlobRef
 from tests.support.storage_cluster import PARAMETERS, run_cluster
 
@@ -31,17 +39,28 @@ def build_suffix(index):
     return index.to_bytes(4, "little") + bytes(4 * PARAMETERS.training.shard_sequence_count)
 
 
+def run_node(pool, name, is_screened):
+    """The pool's training is open, so it would screen every update."""
+    get_storage_keys = CoordinatorClient.get_storage_keys
+
+    async def get_keys_without_screening(client):
+        return replace(await get_storage_keys(client), screened_workers=frozenset())
+
+    if not is_screened:
+        CoordinatorClient.get_storage_keys = get_keys_without_screening
+    run_storage_process(pool, name)
+
+
 class Client:
     """Uploads to one node and reads from it. Updates differ only in their last two values."""
 
-    def __init__(self, address, context, prefix, reader_count):
-        self._address, self._context = address, context
-        self._prefix, self._reader_count = prefix, reader_count
+    def __init__(self, address, context, prefix):
+        self._address, self._context, self._prefix = address, context, prefix
         self._reader = http.client.HTTPSConnection(address, timeout=60, context=context)
 
     def run_jobs(self, jobs):
         buffer = bytearray(2**20)
-        for index, submission in jobs:
+        for index, submission, blobs in jobs:
             headers = {
                 MESSAGE_HEADER: msgspec.json.encode(submission.reveal),
                 "Content-Length": submission.blob.size,
@@ -51,12 +70,12 @@ class Client:
             response = uploader.getresponse()
             assert response.status == 200, response.read()
             uploader.close()
-            for _ in range(self._reader_count):
-                self._reader.request("GET", f"/v1/blobs/{submission.blob.digest}")
+            for blob in blobs:
+                self._reader.request("GET", f"/v1/blobs/{blob.digest}")
                 response, size = self._reader.getresponse(), 0
                 while count := response.readinto(buffer):
                     size += count
-                assert size == submission.blob.size
+                assert size == blob.size
 
 
 async def measure_phases(directory, options):
@@ -65,7 +84,14 @@ async def measure_phases(directory, options):
         options.processes * options.clients,
     )
     phase_length = client_count * options.reveals
-    async with run_cluster(directory, options.processes, value_count, uses_tls=True) as cluster:
+
+    def start_storage(processes, name):
+        arguments = {"pool": processes.pool, "name": name, "is_screened": options.screened}
+        processes.start_node(name, f"{__spec__.name}:run_node", arguments)
+
+    async with run_cluster(
+        directory, options.processes, value_count, uses_tls=True, start_storage=start_storage
+    ) as cluster:
         prefix = cluster.build_update()[: -len(build_suffix(0))]
         hasher, indexes = blake3(prefix), range(phase_length * (options.phases + 1) + 1)
         digests = [hasher.copy().update(build_suffix(index)).hexdigest() for index in indexes]
@@ -73,16 +99,31 @@ async def measure_phases(directory, options):
             [BlobRef(digest, len(prefix) + len(build_suffix(0))) for digest in digests],
             commit_window_ms=1000 + 8 * len(digests),
             replica_count=options.copies,
-            min_preview_update_size=1 if options.previews else 10**9,
+            min_preview_update_size=1 if options.preview_readers else 10**9,
         )
+        seed = (await cluster.coordinator.get_challenge(cluster.round_number)).seed
+        preview_format = choose_preview_format(
+            PARAMETERS, value_count, is_screened=options.screened
+        )
+
+        def list_read_blobs(index):
+            blobs = [submissions[index].blob] * options.readers
+            if options.preview_readers:
+                count, data = PARAMETERS.training.shard_sequence_count, prefix + build_suffix(index)
+                data = encode_preview(
+                    seed, preview_format, *decode_update(cluster.spec, count, data)
+                )
+                blobs += [BlobRef(compute_digest(data), len(data))] * options.preview_readers
+            return blobs
+
         context = ssl.create_default_context(cafile=cluster.pool.config.ca_file)
         nodes = cluster.pool.config.storage * options.clients
-        clients = [Client(node.listen, context, prefix, options.readers) for node in nodes]
+        clients = [Client(node.listen, context, prefix) for node in nodes]
         processes = [psutil.Process(cluster.processes.get_pid(name)) for name in cluster.names]
         processes += [child for process in processes for child in process.children()]
         for thread in (thread for process in processes for thread in process.threads()):
             os.sched_setaffinity(thread.id, sorted(os.sched_getaffinity(0))[: options.cores])
-        jobs = enumerate(submissions)
+        jobs = ((index, item, list_read_blobs(index)) for index, item in enumerate(submissions))
 
         def run_phase():
             batches = [[next(jobs) for _ in range(options.reveals)] for _ in clients]
@@ -105,8 +146,9 @@ def main():
     parser.add_argument("--processes", type=int, default=3)
     parser.add_argument("--cores", type=int, help="that the processes share; default: all")
     parser.add_argument("--copies", type=int, default=3)
-    parser.add_argument("--readers", type=int, default=7, help="of each whole update")
-    parser.add_argument("--previews", action="store_true", help="also store a preview")
+    parser.add_argument("--readers", type=int, default=1, help="of each whole update")
+    parser.add_argument("--preview-readers", type=int, default=5, help="0: derive no preview")
+    parser.add_argument("--screened", action="store_true", help="previews are rounded, not folded")
     parser.add_argument("--clients", type=int, default=2, help="per process")
     parser.add_argument("--reveals", type=int, default=8, help="per client and phase")
     parser.add_argument("--phases", type=int, default=5)

@@ -10,6 +10,7 @@ import pytest
 
 from hearthline.client import storage_reveals
 from hearthline.client.storage_reveals import RevealUpload, UploadState
+from hearthline.client.storage_transport import split_buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Reveal
@@ -39,7 +40,7 @@ async def test_timely_transfer_is_neither_cancelled_nor_restarted(monkeypatch, n
         raise RefusedError(ErrorCode.REVEAL_LATE, "the deadline passed")
 
     message = Signed(Reveal(1, "0" * 64, len(DATA), "0" * 64), "0" * 64, "0" * 128)
-    transport = SimpleNamespace(send_request=send_request)
+    transport = SimpleNamespace(send_request=send_request, split_upload=split_buffer)
     upload = RevealUpload(transport, message, DATA, names)
     assert await upload.obtain_receipt() == "receipt"
 
@@ -122,3 +123,28 @@ async def test_upload_that_a_comparison_has_slowed_ranks_before_a_later_one():
     first_end_s = await upload._estimate_end_s(storage_reveals._Transfer("cut", now_s - 400))
     second_end_s = await upload._estimate_end_s(storage_reveals._Transfer("other", now_s - 200))
     assert first_end_s < second_end_s
+
+
+@pytest.mark.parametrize(("backlog_ms", "expected"), [(5000, "other"), (500, "busy")])
+async def test_reveal_leaves_a_node_whose_copies_lag_and_names_it(
+    monkeypatch, backlog_ms, expected
+):
+    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 0.01)
+    paths, probes = {}, asyncio.Semaphore(0)
+
+    async def send_request(name, method, path, *arguments, **options):
+        if method == "GET":
+            probes.release()
+            return UploadState(len(DATA), True, True, backlog_ms=backlog_ms * (name == "busy"))
+        paths[name] = path
+        if name == "busy":
+            upload._send_by_s = upload._deadline_s = time.monotonic()
+            for _ in range(50):
+                await probes.acquire()
+        return name
+
+    message = Signed(Reveal(1, "0" * 64, len(DATA), "0" * 64), "0" * 64, "0" * 128)
+    transport = SimpleNamespace(send_request=send_request, split_upload=split_buffer)
+    upload = RevealUpload(transport, message, DATA, ["busy", "other"])
+    assert await upload.obtain_receipt() == expected
+    assert paths[expected].endswith("previous_node=busy") == (expected == "other")

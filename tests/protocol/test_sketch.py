@@ -8,12 +8,12 @@ from hearthline.protocol.arithmetic.merge_kernels import compute_weighted_sum
 from hearthline.protocol.arithmetic.sketch import (
     BLOCK_LENGTH,
     CHECKSUM_MODULUS,
-    ChecksumAndSketchBuilder,
     ChecksumBuilder,
     SketchBuilder,
     compute_sketch,
     is_sketch_close,
 )
+from hearthline.protocol.arithmetic.update_sketch import ChecksumAndSketchBuilder
 from tests.support.checksums import compute_checksum
 
 SEEDS = [f"{index:064x}" for index in range(12)]

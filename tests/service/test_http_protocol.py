@@ -196,3 +196,34 @@ async def test_unparsed_chunks_do_not_count_as_a_head_but_the_next_head_does(
         await wait_until(server.transports[0].is_closing)
     else:
         assert b" 200 " in await reader.readline()
+
+
+async def test_large_body_arrives_in_few_parts_and_completely_although_its_sender_pauses():
+    sizes = []
+
+    async def count_bytes(request):
+        async for chunk in request.content.iter_any():
+            sizes.append(len(chunk))
+        return web.json_response(sum(sizes))
+
+    async def get_protocol(request):
+        protocols.append(request.protocol)
+        return web.json_response(None)
+
+    application, protocols = create_application("test"), []
+    application.add_routes([web.put("/", count_bytes), web.get("/", get_protocol)])
+    async with serve_application(application, "127.0.0.1:0") as port:
+        reader, writer = await asyncio.open_connection("127.0.0.1", port)
+        writer.write(b"GET / HTTP/1.1\r\nHost: test\r\n\r\n")
+        await read_raw_response(reader)
+        writer.write(b"PUT / HTTP/1.1\r\nHost: test\r\nContent-Length: 10003\r\n\r\n")
+        for size in (1, 2):
+            writer.write(b"x")
+            await wait_until(lambda size=size: sum(sizes) == size)
+        for _ in range(100):
+            protocols[0].data_received(bytes(100))
+        assert protocols[0].batched_size == 10_000
+        await wait_until(lambda: sum(sizes) == 10_002)
+        writer.write(b"xGET / HTTP/1.1\r\nHost: test\r\n\r\n")
+        assert [await read_raw_response(reader) for _ in range(2)] == [10_003, None]
+        writer.close()

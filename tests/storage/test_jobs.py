@@ -15,7 +15,7 @@ from hearthline.protocol.entries import StartJob
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.messages import Reveal
-from hearthline.storage.reveals import RevealReceiver
+from hearthline.storage.reveals import RevealQuery, RevealReceiver
 from tests.support.synthetic_pool import create_segment
 
 
@@ -58,8 +58,8 @@ async def test_update_of_a_round_that_the_node_has_not_seen_can_be_sent_again(ha
     context = Mock(start_task=asyncio.create_task, check_reveal=AsyncMock(return_value=Outcome()))
     context.spec, context.has_seen_round = world.SPEC, lambda _: has_seen_round
     ingress = Mock(wait_for_timely_bytes=AsyncMock(), wait_for_earlier_bytes=AsyncMock())
-    receiver = RevealReceiver(context, Mock(), Mock(), ingress)
+    receiver = RevealReceiver(context, Mock(), Mock(), ingress, Mock())
     receiver._unchecked_limit = Mock(reserve_bytes=AsyncMock())
     message = world.wrap_message("a" * 64, Reveal(7, "b" * 64, 100, "c" * 64, "d" * 64))
     with pytest.raises(RefusedError, match=code):
-        await receiver.receive_reveal(Mock(content_length=100), message, 0, False, None)
+        await receiver.receive_reveal(Mock(content_length=100), message, RevealQuery())

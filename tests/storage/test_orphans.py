@@ -34,15 +34,20 @@ async def test_replica_logs_the_reveal_of_a_failed_receiver(tmp_path, action):
         cluster.processes.kill_node(RECEIVER)
 
 
-async def test_late_repetition_counts_with_the_stamp_of_a_slow_receiver(tmp_path):
+@pytest.mark.parametrize("is_named_by_worker", [False, True])
+async def test_late_repetition_counts_with_the_stamp_of_a_slow_receiver(
+    tmp_path, is_named_by_worker
+):
     async with run_cluster(tmp_path, start_storage=start_faulty_storage) as cluster:
 
         def put_reveal(name, item):
-            return cluster.put_message(name, "/v1/reveals", item.reveal, item.data)
+            path = "/v1/reveals" + is_named_by_worker * f"?previous_node={RECEIVER}"
+            return cluster.put_message(name, path, item.reveal, item.data)
 
-        inject_fault(cluster, RECEIVER, "slow-fsync", "partial")
         inject_fault(cluster, RECEIVER, "fail-read", "update-")  # so no copy leaves it
-        await cluster.wait_for_status(lambda status: status.slow_storage_nodes == (RECEIVER,))
+        if not is_named_by_worker:
+            inject_fault(cluster, RECEIVER, "slow-fsync", "partial")
+            await cluster.wait_for_status(lambda status: status.slow_storage_nodes == (RECEIVER,))
         window_ms, code = 1500, "reveal_late"
         while code == "reveal_late":  # the window is as short as the machine allows
             timely, late = await cluster.open_reveal_window(

@@ -4,11 +4,12 @@ import contextlib
 import pytest
 from msgspec.structs import replace
 
-from hearthline.client.storage_reveals import RevealUpload
+from hearthline.client.storage_reveals import RevealUpload, UploadState
 from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
-from hearthline.storage import node, reveals, timing
+from hearthline.storage import node, replication, reveals, timing
+from tests.support.disk_faults import inject_fault
 from tests.support.storage_cluster import read_raw_response, run_proxied_cluster, wait_until
 
 NODE = "storage-0"
@@ -171,7 +172,7 @@ async def test_slow_node_redirects_only_a_late_reveal_whose_sender_allows_it(tmp
 
 def run_storage_with_low_limits(pool, name):
     reveals.MAX_INTERRUPTED_UPLOADS = reveals.MAX_UNCHECKED_UPLOADS = 4
-    reveals.MAX_CONCURRENT_COPIES = 2
+    replication.MAX_CONCURRENT_COPIES = 2
     return node.run_storage(pool, name)
 
 
@@ -195,24 +196,49 @@ async def test_unchecked_uploads_are_limited_while_no_coordinator_answers(single
         writer.close()
 
 
-async def test_node_copies_a_bounded_number_of_reveals_at_once(proxied_cluster):
-    await restart_with_low_limits(cluster := proxied_cluster)
+async def test_node_sends_a_bounded_number_of_copies_to_each_peer(faulty_cluster):
+    await restart_with_low_limits(cluster := faulty_cluster)
     last, *submissions = await cluster.open_reveal_window(7, storage_timeout_ms=600_000)
-    cluster.proxies["storage-2"].is_forwarding.clear()
-    upload = asyncio.ensure_future(cluster.upload_reveals(submissions, cluster.create_client(NODE)))
+    fault = inject_fault(cluster, "storage-2", "block-fsync", "update-")
+    upload = asyncio.gather(
+        *(cluster.put_message(NODE, "/v1/reveals", item.reveal, item.data) for item in submissions)
+    )
 
     def count_copies(name):
         return sum(name in cluster.list_holders(item.blob) for item in submissions)
 
-    await wait_until(lambda: count_copies(NODE) == 6 and count_copies("storage-1") >= 2)
+    await wait_until(lambda: count_copies("storage-1") == 6 and count_copies("storage-2") >= 2)
     await asyncio.sleep(0.3)
-    assert count_copies("storage-1") == 2
+    assert count_copies("storage-2") == 2
     for max_backlog_ms, expected in [(10, "overloaded: 6 other"), (20, "wrong_offset")]:
         path = f"/v1/reveals?offset=1&max_backlog_ms={max_backlog_ms}"  # each needs 2 ms
         with pytest.raises(RefusedError, match=expected):
             await cluster.put_message(NODE, path, last.reveal, last.data[1:])
-    cluster.proxies["storage-2"].is_forwarding.set()
+    fault.unlink()
     await upload
+
+
+async def test_node_whose_copies_lag_tells_workers_and_redirects_new_reveals(faulty_cluster):
+    cluster = faulty_cluster
+    first, second = await cluster.open_reveal_window(2, storage_timeout_ms=600_000)
+    faults = [inject_fault(cluster, name, "block-fsync", "update-") for name in cluster.names[1:]]
+    upload = asyncio.create_task(cluster.upload_reveals([first], cluster.create_client(NODE)))
+
+    async def has_backlog():
+        path = f"/v1/reveals/{cluster.round_number}/{first.reveal.key}"
+        return (await cluster.client.send_request(NODE, "GET", path, UploadState)).backlog_ms > 100
+
+    await wait_until(has_backlog)
+    with pytest.raises(RefusedError, match="overloaded: 1 other"):  # which needs the link for 2 ms
+        await cluster.put_message(
+            NODE, "/v1/reveals?max_backlog_ms=100", second.reveal, second.data
+        )
+    for fault in faults:
+        fault.unlink()
+    await upload
+    assert await cluster.put_message(
+        NODE, "/v1/reveals?max_backlog_ms=0", second.reveal, second.data
+    )
 
 
 async def test_abandoned_uploads_displace_only_each_other(single_node_cluster):

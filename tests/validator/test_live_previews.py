@@ -35,12 +35,14 @@ async def run_round(live_pool, loses_previews):
         await asyncio.gather(*map(round_.send_reveal, round_.files))
         if loses_previews:
             value_count = live_pool.pool.genesis.model.value_count
-            sizes = {compute_preview_size(item, value_count, 16) for item in PreviewFormat}
+            size = compute_preview_size(PreviewFormat.ROUNDED, value_count, 16)
             paths = live_pool.pool.path.glob("nodes/*/blobs-v1/sum-*/*")
-            previews = {path: size for path in paths if (size := path.stat().st_size) in sizes}
-            assert set(previews.values()) == sizes
+            previews = [path for path in paths if path.stat().st_size == size]
+            assert previews
             for path in previews:
                 path.unlink()
+            for node in live_pool.pool.config.storage:  # it forgets small previews, and sources
+                live_pool.restart_node(node.name)
         for name in paused_names:
             live_pool.resume_node(name)
         await round_.wait_for_record()

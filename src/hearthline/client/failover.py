@@ -155,6 +155,13 @@ class NodeHealth:
         """Return the distinct `names`, stably sorted by `get_rank`."""
         return sorted(dict.fromkeys(names), key=self.get_rank)
 
+    def list_unhealthy_ranks(self) -> frozenset[tuple[str, tuple[bool, ...]]]:
+        """Return each node of which `get_rank` reports anything, with that rank."""
+        ranks = {
+            name: self.get_rank(name) for name in {*self.avoided_names, *self._suspected_until}
+        }
+        return frozenset(item for item in ranks.items() if any(item[1]))
+
     def get_rank(self, name: str) -> tuple[bool, ...]:
         """Return whether the node `name` is down, slow, cut off, and suspected."""
         is_suspected = self._suspected_until.get(name, 0) > time.monotonic()
@@ -319,7 +326,8 @@ class FailoverOperation(Generic[ResultT]):
             is_skipped = site in covered_sites or stalled_counts[site] >= _MAX_STALLED_PER_SITE
             return name in self._failures, *self._health.get_rank(name), is_skipped
 
-        self._queue.remove(name := min(self._queue, key=get_rank))
+        best_names = (name for name in self._queue if not any(get_rank(name)))  # ends the search
+        self._queue.remove(name := next(best_names, None) or min(self._queue, key=get_rank))
         self._queue.appendleft(name)
 
     def _finish_attempt(self, task: asyncio.Task[ResultT]) -> None:

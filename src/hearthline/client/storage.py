@@ -47,6 +47,7 @@ ResultT = TypeVar("ResultT")
 JOIN_NODE_COUNT = 3
 MAX_ITEM_COUNT = 4096
 MAX_ITEMS_SIZE = 2**24
+MAX_SMALL_PREVIEW_SIZE = 2**18
 
 # A node answers a file's upload when its copies exist, and shows no progress until then.
 _FILE_STALL_S_PER_BYTE = 2e-7
@@ -140,13 +141,17 @@ class StorageClient(StorageTransport):
         return await self.read_blob(blob, collect_chunks, relay_names)
 
     async def fetch_preview(self, blob: BlobRef) -> Buffer | None:
-        """Return the verified preview `blob`, or None once each of its holders has failed."""
+        """Return the verified preview `blob`, or None once each of its holders has failed.
+
+        Only the first holder has it at once. The others derive it, which pays only for a large one.
+        """
 
         async def run_attempt(attempt: NodeRequest) -> Buffer:
             async with contextlib.aclosing(self._stream_blob(attempt, blob, None, {})) as chunks:
                 return await collect_chunks(chunks)
 
-        names = self.sort_by_distance(blob.holders)
+        first_names = blob.holders[:1] if blob.size <= MAX_SMALL_PREVIEW_SIZE else ()
+        names = self.health.sort_nodes([*first_names, *self.sort_by_distance(blob.holders)])
         policy = FailoverPolicy(STALL_TIMEOUT_S, skips_not_found=True)
         operation = FailoverOperation(names, run_attempt, policy, self.health)
         with contextlib.suppress(RefusedError):

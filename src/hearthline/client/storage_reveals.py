@@ -8,6 +8,7 @@ import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Iterable
 from dataclasses import dataclass, field
+from urllib.parse import urlencode
 
 import aiohttp
 import msgspec
@@ -60,6 +61,7 @@ class UploadState(msgspec.Struct, frozen=True):
     remaining_ms: int = 0  # at least, until the deadline of the open reveal window
     worker_contact_ms: int = 0  # for peers: the latest pool time with a worker and without the log
     has_allowance: bool = False  # most storage links are congested, so it may end past the deadline
+    backlog_ms: int = 0  # beyond that of the node's peers, while none of them has this reveal
 
 
 @dataclass
@@ -110,6 +112,7 @@ class RevealUpload:
         self._send_by_s = send_by_s
         self._deadline_s = deadline_s
         self._transfers: dict[asyncio.Task[Signed[Receipt]], _Transfer] = {}
+        self._timely_transfers = deque[_Transfer](maxlen=_MAX_TRACE_LENGTH)  # they may have a stamp
         self._transfer_count = self._corruption_count = 0
         self._connection_error_count = self._duplicate_count = 0
         self._probe_latency_s = 0.0
@@ -165,6 +168,11 @@ class RevealUpload:
                 > count * (self._deadline_s - self._send_by_s) / 2
             ):
                 query += f"&max_backlog_ms={count * MAX_BACKLOG_MS}"
+        if others := [item for item in self._timely_transfers if item.name != transfer.name]:
+            previous = max(others, key=lambda item: (item.is_complete, item.sent_size))
+            query = "&".join(filter(None, [query, urlencode({"previous_node": previous.name})]))
+        if transfer.start_s <= self._deadline_s:
+            self._timely_transfers.append(transfer)
         self._transfers[asyncio.create_task(self._send_data(transfer, query))] = transfer
 
     def _finish_transfer(self, task: asyncio.Task[Signed[Receipt]]) -> Signed[Receipt] | None:
@@ -284,10 +292,11 @@ class RevealUpload:
             if is_replaceable or not has_progressed or size == len(self._data):
                 return math.inf
             return max(transfer.start_s + duration_s, self._deadline_s)
-        if has_progressed:
+        if has_progressed and state.backlog_ms <= MAX_BACKLOG_MS:
             return transfer.start_s + duration_s
         # Until the receipt, the node may have the only copy.
         is_overdue = transfer.start_s <= self._send_by_s <= now_s < self._deadline_s
+        is_overdue |= state.backlog_ms > MAX_BACKLOG_MS and now_s >= self._send_by_s
         if state.offset < len(self._data) or (is_overdue and state.is_connected):
             return math.inf
         return transfer.start_s

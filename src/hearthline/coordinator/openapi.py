@@ -87,6 +87,9 @@ _STORAGE_OPERATIONS = (
             "max_backlog_ms": Annotated[
                 Count, Meta(description="Asks for `overloaded` if earlier copies take longer.")
             ],
+            "previous_node": Annotated[
+                str, Meta(description="A node that got the same reveal; its arrival time counts.")
+            ],
         },
         bytes,
         Signed[Reveal],

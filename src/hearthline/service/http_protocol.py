@@ -126,7 +126,8 @@ class BoundedHttpProtocol(web.RequestHandler):
             self._batch_timer.cancel()
         data, self._batch = b"".join(self._batch), []
         self._batch_capacity, self._batch_timer = 0, None
-        self._parse_data(data)
+        if data:
+            self._parse_data(data)
 
     def _parse_data(self, data: bytes) -> None:
         """Parse `data`, and close the connection beyond `MAX_HEAD_SIZE` or `MAX_UNSIGNED_SIZE`."""
@@ -174,8 +175,7 @@ class BoundedHttpProtocol(web.RequestHandler):
 
     def connection_lost(self, exc: BaseException | None) -> None:
         """Cancel a read, such as a long poll. A write is decided even if its sender has left."""
-        if self._batch:
-            self._parse_batch()
+        self._parse_batch()
         self.release_body(self._latest_body)
         _unread_responses.remove_response(self._blocked_transport)
         request = self._current_request
@@ -203,6 +203,7 @@ class BoundedHttpProtocol(web.RequestHandler):
     ) -> tuple[web.StreamResponse, bool]:
         """Send `resp`, and free both bodies, which an idle connection would otherwise keep."""
         self._answered_body = request.content
+        self._parse_batch()
         self.release_body(request.content)
         self._discard_answered_body()
         if not (isinstance(resp, web.Response) and isinstance(resp.body, bytes | bytearray)):

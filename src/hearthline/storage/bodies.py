@@ -70,10 +70,12 @@ class VectorParser:
         dtype: str,
         value_count: int,
         add_block: Callable[[NDArray[Any]], None],
+        block_length: int = BLOCK_LENGTH,
     ) -> None:
         self._remaining_header = header
         self._dtype = np.dtype(dtype)
         self._remaining_size = value_count * self._dtype.itemsize
+        self._block_size = block_length * self._dtype.itemsize
         self._add_block = add_block
         self._incomplete_block = bytearray()
 
@@ -84,7 +86,7 @@ class VectorParser:
         self._remaining_header = self._remaining_header[header_size:]
         data = memoryview(chunk)[header_size:]
         while data and self._remaining_size:
-            block_size = min(self._remaining_size, BLOCK_LENGTH * self._dtype.itemsize)
+            block_size = min(self._remaining_size, self._block_size)
             missing_size = block_size - len(self._incomplete_block)
             self._incomplete_block += data[:missing_size]  # the copy also aligns the values
             data = data[missing_size:]

@@ -157,6 +157,10 @@ class NodeContext:
             return await self.coordinator.append_reveal(entry)
         return (await self.coordinator.append_entries([entry]))[0]
 
+    def get_seeds(self, round_number: int) -> RoundSeeds | None:
+        """Return the seeds of a round, if the status already shows that its commits are closed."""
+        return self._seeds.get(round_number) if self.has_seen_round(round_number) else None
+
     async def wait_for_seeds(self, round_number: int) -> RoundSeeds:
         """Return the seeds of a round whose commits a coordinator has already closed."""
         await self.wait_for_status(

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import errno
-import functools
 import itertools
 import logging
 import math
@@ -11,13 +10,16 @@ import os
 import shutil
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
 from typing import Self, TypeVar
 
 from blake3 import blake3
 
+from hearthline.client.concurrency import Notifier
+from hearthline.client.storage_transport import read_file
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage import timing
@@ -90,21 +92,20 @@ class Disk:
         self.check_writable(size)
         return PartialFile(self, self._partial_directory / str(next(self._file_numbers)), size)
 
-    async def run_operation(
+    def run_operation(
         self, operation: Callable[[], ResultT], *, is_slow: bool = False
-    ) -> ResultT:
+    ) -> asyncio.Future[ResultT]:
         """Run `operation` in a thread. Set `is_slow` if it waits for the device."""
-        executor = self._sync_executor if is_slow else self._write_executor
-        return await _run_in_executor(executor, operation)
+        return _run_in_executor(self._sync_executor if is_slow else self._write_executor, operation)
 
     async def run_sync(self, operation: Callable[[], None]) -> None:
         """Run `operation`, which calls fsync. If it hangs or fails, the disk refuses writes."""
         if not self._sync_count:
             self._sync_progress_s = time.monotonic()
         self._sync_count += 1
-        task = asyncio.create_task(self.run_operation(operation, is_slow=True))
-        task.add_done_callback(self._finish_sync)
-        await asyncio.shield(task)  # the thread outlasts a cancelled request
+        future = self.run_operation(operation, is_slow=True)
+        future.add_done_callback(self._finish_sync)
+        await asyncio.shield(future)  # the thread outlasts a cancelled request
 
     async def run_read(self, operation: Callable[[], ResultT]) -> ResultT:
         """Run `operation`, a short read for a client, in a thread that no write needs."""
@@ -147,10 +148,10 @@ class Disk:
             self._check_start_s = math.inf
             await asyncio.sleep(CHECK_INTERVAL_S)
 
-    def _finish_sync(self, task: asyncio.Task[None]) -> None:
+    def _finish_sync(self, future: asyncio.Future[None]) -> None:
         self._sync_count -= 1
         self._sync_progress_s = time.monotonic()
-        error = None if task.cancelled() else task.exception()
+        error = None if future.cancelled() else future.exception()
         cause = error and error.__cause__
         if isinstance(cause, OSError) and cause.errno in _WRITEBACK_ERRORS:
             self._sync_failure_s = time.monotonic()
@@ -176,6 +177,9 @@ class PartialFile:
     def __init__(self, disk: Disk, path: Path, expected_size: int) -> None:
         self.path = path
         self.size = 0
+        self.written_size = 0
+        # Gets the offset and the chunks of each write, in its thread and while they are cached.
+        self.consume_chunks: Callable[[int, list[bytes]], None] | None = None
         self._disk = disk
         self._has_early_writeback = expected_size > 2 * _WRITEBACK_SIZE
         self._descriptor: int | None = None  # kept open: each system call hands over the GIL
@@ -183,8 +187,9 @@ class PartialFile:
         self._hasher = blake3()
         self._chunks: list[bytes] = []
         self._buffered_size = 0
-        self._write: asyncio.Task[None] | None = None
+        self._write: asyncio.Future[None] | None = None
         self._write_lock = asyncio.Lock()
+        self._write_finished = Notifier()
         disk.partial_files.add(self)
 
     def __enter__(self) -> Self:
@@ -214,15 +219,30 @@ class PartialFile:
         if self._buffered_size >= WRITE_BUFFER_SIZE or len(self._chunks) >= _MAX_BUFFERED_CHUNKS:
             await self._start_write()
 
-    async def flush(self) -> None:
-        """Write all appended bytes to the file, without fsync."""
-        await self._start_write()
+    async def flush(self, finish: Callable[[], None] | None = None) -> None:
+        """Write all appended bytes without fsync, and then call `finish` in the same thread."""
+        if not await self._start_write(finish):
+            raise RefusedError(ErrorCode.UNAVAILABLE, "the temporary file was discarded")
         await self._wait_for_write()
+
+    async def read_chunks(self, size: int) -> AsyncGenerator[Buffer, None]:
+        """Yield the first `size` bytes as they are written. Cancel this before `discard`."""
+
+        def has_further_bytes() -> bool:
+            return self.written_size > offset
+
+        offset = 0
+        while offset < size:
+            await self._write_finished.wait_until(has_further_bytes)
+            start, offset = offset, min(size, self.written_size)
+            async with contextlib.aclosing(read_file(self.path, start, offset)) as chunks:
+                async for chunk in chunks:
+                    yield chunk
 
     def discard(self) -> None:
         """Delete the file once its pending write has finished."""
 
-        def delete_file(write: asyncio.Task[None]) -> None:
+        def delete_file(write: asyncio.Future[None]) -> None:
             if not write.cancelled():  # else its thread may still use the descriptor
                 write.exception()  # retrieved, so that asyncio does not log it
                 self._disk.start_operation(self._delete_file)
@@ -258,17 +278,35 @@ class PartialFile:
         if self._write is not None:
             self._write.result()
 
-    async def _start_write(self) -> None:
+    async def _start_write(self, finish: Callable[[], None] | None = None) -> bool:
+        """Pass the buffer to a thread; return False if the file is discarded."""
+
+        def write_chunks() -> None:
+            self._write_chunks(chunks, end_offset)
+            if consume_chunks is not None:
+                consume_chunks(offset, chunks)
+            chunks.clear()
+            if finish is not None:
+                finish()
+
+        def record_write(write: asyncio.Future[None]) -> None:
+            self._disk.write_slots.release()
+            if not write.cancelled() and write.exception() is None:
+                self.written_size = end_offset
+                self._write_finished.notify_all()
+
         async with self._write_lock:  # an interrupted request may overlap with its successor
             await self._wait_for_write()
             await self._disk.write_slots.acquire()
+            offset, end_offset = self.size - self._buffered_size, self.size
             chunks, self._chunks, self._buffered_size = self._chunks, [], 0
             if self not in self._disk.partial_files:
                 self._disk.write_slots.release()
-                return
-            operation = functools.partial(self._write_chunks, chunks, self.size)
-            self._write = asyncio.create_task(self._disk.run_operation(operation))
-            self._write.add_done_callback(lambda _: self._disk.write_slots.release())
+                return False
+            consume_chunks = self.consume_chunks
+            self._write = self._disk.run_operation(write_chunks)
+            self._write.add_done_callback(record_write)
+            return True
 
 
 def _write_and_read(path: Path, size: int) -> None:
@@ -283,13 +321,16 @@ def _write_and_read(path: Path, size: int) -> None:
         path.unlink(missing_ok=True)
 
 
-async def _run_in_executor(
+def _run_in_executor(
     executor: ThreadPoolExecutor, operation: Callable[[], ResultT]
-) -> ResultT:
-    try:
-        return await asyncio.get_running_loop().run_in_executor(executor, operation)
-    except OSError as error:
-        raise _convert_error(error) from error
+) -> asyncio.Future[ResultT]:
+    def run_operation() -> ResultT:
+        try:
+            return operation()
+        except OSError as error:
+            raise _convert_error(error) from error
+
+    return asyncio.get_running_loop().run_in_executor(executor, run_operation)
 
 
 def _convert_error(error: OSError) -> RefusedError:

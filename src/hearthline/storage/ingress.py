@@ -121,14 +121,18 @@ class Ingress:
             message = f"{len(sizes)} other uploads would delay this one past the deadline"
             raise RefusedError(ErrorCode.OVERLOADED, message)
 
-    def check_backlog(self, uncopied_count: int, max_backlog_ms: int) -> None:
-        """Refuse a reveal if earlier ones need the link for over `max_backlog_ms` per copy."""
+    def check_backlog(self, uncopied_count: int, backlog_ms: int, max_backlog_ms: int) -> None:
+        """Refuse a reveal if earlier ones would delay its copies by over `max_backlog_ms`.
+
+        That is the measured `backlog_ms`, or the time for which they need the link per copy.
+        """
         context = self._context
         if not self._has_time_to_move(0):  # all its bytes may have arrived in time
             return
         if 2 * self.get_rate() > context.parameters.storage_bytes_per_s:  # else senders are slow
             uncopied_count += len(self._list_outstanding_sizes())
-        if 1000 * context.compute_transfer_s(uncopied_count * context.update_size) > max_backlog_ms:
+        transfer_ms = 1000 * context.compute_transfer_s(uncopied_count * context.update_size)
+        if max(backlog_ms, transfer_ms) > max_backlog_ms:
             message = f"{uncopied_count} other reveals are waiting for their copies"
             raise RefusedError(ErrorCode.OVERLOADED, message)
 

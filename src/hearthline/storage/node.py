@@ -39,6 +39,7 @@ from hearthline.storage import timing
 from hearthline.storage.archive import Archiver
 from hearthline.storage.candidates import CandidateCollector
 from hearthline.storage.context import RESERVED_MODEL_COUNT, NodeContext
+from hearthline.storage.description import PreviewCache
 from hearthline.storage.disk_probes import DISK_PROBE_PATH
 from hearthline.storage.former_processes import merge_former_stores
 from hearthline.storage.heartbeat import HeartbeatLogger
@@ -51,15 +52,15 @@ from hearthline.storage.log_archive import LogArchiveService
 from hearthline.storage.log_bucket import LogBucket
 from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
-from hearthline.storage.orphans import OrphanMonitor
+from hearthline.storage.orphans import OrphanMonitor, RevealPath
 from hearthline.storage.probes import ProbeReceiver
 from hearthline.storage.reachability import ReachabilityMonitor
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
-from hearthline.storage.replication import Replicator, StampedReveal
+from hearthline.storage.replication import Replicator
 from hearthline.storage.restore import RestoreLimit, UpdateLocator, find_recorded_blob
-from hearthline.storage.reveals import RevealReceiver
+from hearthline.storage.reveals import RevealQuery, RevealReceiver
 from hearthline.storage.round_file import RoundFile
 from hearthline.storage.scrub import Scrubber
 from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Copyset, Location
@@ -77,14 +78,13 @@ _logger = logging.getLogger(__name__)
 
 class _BlobQuery(msgspec.Struct, frozen=True):
     digest: Digest
-    size: Count | None = None  # if set, a node that lacks the blob may relay it
+    size: Count | None = (
+        None  # GET: a node that lacks the blob may relay it. PUT: a trailer follows
+    )
     kind: BlobKind = BlobKind.PERMANENT
     round_number: Count = 0
     copyset: Copyset = ""
-    is_synced: bool = True
     worker: PublicKey | None = None
-    receiver: str | None = None  # of a reveal that is not logged yet
-    arrival_ms: Count = 0  # at `receiver`
 
     @property
     def location(self) -> Location:
@@ -95,20 +95,9 @@ class _RoundQuery(msgspec.Struct, frozen=True):
     round_number: Count
 
 
-class _UploadQuery(msgspec.Struct, frozen=True):
-    round_number: Count
-    worker: PublicKey
-
-
 class _MeanQuery(LongPollQuery):
     round_number: Count
     may_pack: bool = False
-
-
-class _RevealQuery(msgspec.Struct, frozen=True):
-    offset: Count = 0
-    may_redirect: bool = False
-    max_backlog_ms: Count | None = None
 
 
 class StorageServer:
@@ -122,11 +111,12 @@ class StorageServer:
         transfers = TransferQueue(context, ingress)
         self._replicator = replicator = Replicator(context, transfers)
         self._relay = relay = BlobRelay(context)
-        self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress)
+        self._previews = previews = PreviewCache(context)
+        self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress, previews)
         self._orphans = OrphanMonitor(
-            context, self._heartbeats, replicator, self._reveals.adopt_reveal
+            context, self._heartbeats, self._reveals.get_stamp, self._reveals.adopt_reveal
         )
-        self._sender = BlobSender(context, transfers, relay, bucket)
+        self._sender = BlobSender(context, transfers, relay, previews, bucket)
         self._means = MeanSender(context, relay, self._sender)
         self._warmer = ConnectionWarmer(context, replicator, self._sender)
         self._links = LinkMonitor(context, self._heartbeats, ingress.get_rate)
@@ -284,15 +274,13 @@ class StorageServer:
 
     async def _put_reveal(self, request: web.Request) -> web.Response:
         message = _read_header_message(request, Signed[Reveal])
-        query = service.read_parameters(request, _RevealQuery)
+        query = service.read_parameters(request, RevealQuery)
         with convert_token_refusal():
-            receipt = await self._reveals.receive_reveal(
-                request, message, query.offset, query.may_redirect, query.max_backlog_ms
-            )
+            receipt = await self._reveals.receive_reveal(request, message, query)
         return service.encode_response(receipt)
 
     async def _get_upload_state(self, request: web.Request) -> web.Response:
-        query = service.read_parameters(request, _UploadQuery)
+        query = service.read_parameters(request, RevealPath)
         state = self._reveals.get_upload_state(query.round_number, query.worker)
         return service.encode_response(state)
 
@@ -370,14 +358,15 @@ class StorageServer:
     async def _put_replica(self, request: web.Request) -> web.Response:
         self._require_peer(request)
         query = service.read_parameters(request, _BlobQuery)
-        blob = BlobRef(query.digest, request.content_length or 0)
-        await self._replicator.receive_blob(request, blob, query.location, query.is_synced)
-        if query.receiver is not None:
-            message = _read_header_message(request, Signed[Reveal])
-            self._orphans.record_copy(StampedReveal(message, query.receiver, query.arrival_ms))
-        if query.is_synced:
-            await self._context.store.sync_blob(blob.digest)
-        return service.encode_response(None)
+        blob = BlobRef(query.digest, query.size or request.content_length or 0)
+        reveal = await self._replicator.receive_blob(
+            request, blob, query.location, bool(query.size)
+        )
+        if reveal is not None:
+            self._previews.record_source(reveal.entry)
+            self._orphans.record_copy(reveal)
+        await self._context.store.sync_blob(blob.digest)
+        return service.encode_response(self._replicator.backlog.age_s if reveal else None)
 
     async def _retain_replica(self, request: web.Request) -> web.Response:
         self._require_peer(request)

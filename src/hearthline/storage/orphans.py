@@ -1,45 +1,67 @@
 """Reveals of which this node has a copy, and whose receiver fails before it has logged them.
 
-Each copy carries the signed reveal and its stamp. While it has such copies, a node asks their
-receiver which are still unlogged. A slow receiver also lends its stamp to the worker's repetition.
+Each copy ends with the reveal's log entry. While it has such copies, a node asks their receiver
+which are still unlogged. A slow receiver also lends its stamp to the worker's repetition.
 See journal/orphaned-reveals.md.
 """
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable, Coroutine, Iterable
+from typing import Any, NamedTuple
 
+import msgspec
 from aiohttp import web
 
 from hearthline import service
 from hearthline.client.failover import REQUEST_ERRORS
-from hearthline.protocol.crypto import Digest, Signed
+from hearthline.protocol.crypto import Count, PublicKey, Signed
+from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Reveal
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
-from hearthline.storage.replication import Replicator, StampedReveal
+from hearthline.storage.replication import CopiedReveal
 from hearthline.timing import CHECK_INTERVAL_S, NODE_TIMEOUT_S, STALL_TIMEOUT_S
+
+RevealKey = tuple[int, PublicKey]  # round number and worker
 
 _UNLOGGED_PATH = "/internal/v1/unlogged-reveals"
 
 
-async def fetch_earliest_arrival_ms(
-    context: NodeContext, message: Signed[Reveal], own_arrival_ms: int
-) -> int:
-    """Return the earliest stamp of `message`: this node's, or that of a slow one that has it."""
+class Stamp(NamedTuple):
+    """A node had all bytes of the reveal `message` by the pool time `arrival_ms`."""
 
-    async def fetch_arrival_ms(name: str) -> int:
+    message: Signed[Reveal]
+    arrival_ms: int
+
+
+class RevealPath(msgspec.Struct, frozen=True):
+    """The parameters of a route that names one worker's reveal."""
+
+    round_number: Count
+    worker: PublicKey
+
+
+def get_reveal_key(message: Signed[Reveal]) -> RevealKey:
+    """Return what identifies `message` among the reveals of a node."""
+    return message.body.round_number, message.key
+
+
+async def fetch_stamps_ms(
+    context: NodeContext, message: Signed[Reveal], names: Iterable[str]
+) -> list[int]:
+    """Return the stamps that the nodes `names` have for `message`."""
+    path = f"{_UNLOGGED_PATH}/{message.body.round_number}/{message.key}"
+
+    async def fetch_stamp(name: str) -> Stamp | None:
         with contextlib.suppress(*REQUEST_ERRORS):
             async with asyncio.timeout(NODE_TIMEOUT_S):
-                path = f"{_UNLOGGED_PATH}/{message.body.digest}"
-                reveal = await context.peers.send_request(name, "GET", path, StampedReveal)
-            if reveal.message == message:
-                return reveal.arrival_ms
-        return own_arrival_ms
+                return await context.peers.send_request(name, "GET", path, Stamp)
+        return None
 
-    names = context.peers.health.slow_names - {context.name}
-    return min([own_arrival_ms, *await asyncio.gather(*map(fetch_arrival_ms, names))])
+    stamps = await asyncio.gather(*map(fetch_stamp, names))
+    return [stamp.arrival_ms for stamp in stamps if stamp and stamp.message == message]
 
 
 class OrphanMonitor:
@@ -49,41 +71,42 @@ class OrphanMonitor:
         self,
         context: NodeContext,
         heartbeats: HeartbeatLogger,
-        replicator: Replicator,
-        adopt_reveal: Callable[[StampedReveal], Awaitable[None]],
+        get_stamp: Callable[[RevealKey], Stamp | None],
+        adopt_reveal: Callable[[RevealEntry], Coroutine[Any, Any, None]],
     ) -> None:
         self._context = context
         self._heartbeats = heartbeats
-        self._unlogged_reveals = replicator.unlogged_reveals
+        self._get_stamp = get_stamp
         self._adopt_reveal = adopt_reveal
-        self._copies: dict[str, list[StampedReveal]] = {}  # by receiver, until it has logged them
+        self._copies: dict[str, list[RevealEntry]] = {}  # by receiver, until it has logged them
 
     def add_routes(
         self, application: web.Application, require_peer: Callable[[web.Request], None]
     ) -> None:
         """Tell peers about the reveals that this node has received and not logged."""
 
-        async def list_digests(request: web.Request) -> web.Response:
+        async def list_keys(request: web.Request) -> web.Response:
             require_peer(request)
             if not self._heartbeats.is_connected:
                 raise RefusedError(ErrorCode.UNAVAILABLE, "the node does not reach the log")
-            return service.encode_response(list(self._unlogged_reveals))
+            return service.encode_response(list(self._heartbeats.planner.reveal_arrivals_ms))
 
-        async def get_reveal(request: web.Request) -> web.Response:
+        async def get_stamp(request: web.Request) -> web.Response:
             require_peer(request)
-            if (reveal := self._unlogged_reveals.get(request.match_info["digest"])) is None:
+            path = service.read_parameters(request, RevealPath)
+            if (stamp := self._get_stamp((path.round_number, path.worker))) is None:
                 raise RefusedError(ErrorCode.NOT_FOUND, "the node has no such unlogged reveal")
-            return service.encode_response(reveal)
+            return service.encode_response(stamp)
 
-        application.router.add_get(_UNLOGGED_PATH, list_digests)
-        application.router.add_get(_UNLOGGED_PATH + "/{digest}", get_reveal)
+        application.router.add_get(_UNLOGGED_PATH, list_keys)
+        application.router.add_get(_UNLOGGED_PATH + "/{round_number}/{worker}", get_stamp)
 
-    def record_copy(self, reveal: StampedReveal) -> None:
+    def record_copy(self, reveal: CopiedReveal) -> None:
         """Watch `reveal`, whose bytes are in the store."""
         if reveal.receiver not in self._copies:
             self._copies[reveal.receiver] = []
             self._context.start_task(self._watch_receiver(reveal.receiver))
-        self._copies[reveal.receiver].append(reveal)
+        self._copies[reveal.receiver].append(reveal.entry)
 
     async def _watch_receiver(self, name: str) -> None:
         context, copies = self._context, self._copies[name]
@@ -92,19 +115,17 @@ class OrphanMonitor:
             count = len(copies)
             try:
                 async with asyncio.timeout(STALL_TIMEOUT_S):
-                    digests = await context.peers.send_request(
-                        name, "GET", _UNLOGGED_PATH, set[Digest]
+                    keys = await context.peers.send_request(
+                        name, "GET", _UNLOGGED_PATH, set[RevealKey]
                     )
-                copies[:count] = [item for item in copies[:count] if item.digest in digests]
+                copies[:count] = [
+                    entry for entry in copies[:count] if get_reveal_key(entry.message) in keys
+                ]
             except REQUEST_ERRORS as error:
                 is_only_busy = isinstance(error, TimeoutError) and len(copies) > count
                 # In an outage of the log, the receiver is as likely to log them as this node.
                 if self._heartbeats.is_connected and not is_only_busy:
                     context.peers.health.suspect_node(name)
                     while copies:
-                        context.start_task(self._adopt_copy(copies.pop()))
+                        context.start_task(self._adopt_reveal(copies.pop()))
         del self._copies[name]
-
-    async def _adopt_copy(self, reveal: StampedReveal) -> None:
-        with contextlib.suppress(OSError):  # the other replica has a copy too
-            await self._adopt_reveal(reveal)

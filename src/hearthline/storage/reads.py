@@ -11,7 +11,7 @@ from aiohttp import web
 from blake3 import blake3
 
 from hearthline.client.storage import MAX_ITEMS_SIZE, ItemsRequest
-from hearthline.client.storage_transport import CHUNK_SIZE, read_file
+from hearthline.client.storage_transport import CHUNK_SIZE, read_file, split_buffer
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
@@ -19,6 +19,7 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.service import encode_response
 from hearthline.storage.bucket import Bucket
 from hearthline.storage.context import NodeContext
+from hearthline.storage.description import PreviewCache
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.transfers import PacedResponse, RangeReader, TransferKind, TransferQueue
@@ -39,6 +40,7 @@ class BlobSender:
         context: NodeContext,
         transfers: TransferQueue,
         relay: BlobRelay,
+        previews: PreviewCache,
         bucket: Bucket | None,
     ) -> None:
         self._bucket = bucket
@@ -47,6 +49,7 @@ class BlobSender:
         self._context = context
         self._store = context.store
         self._relay = relay
+        self._previews = previews
         self._transfers = transfers
 
     async def send_blob(
@@ -171,6 +174,8 @@ class BlobSender:
 
     async def _open_blob(self, digest: Digest, claimed_size: int | None) -> tuple[int, RangeReader]:
         store = self._store
+        if preview := await self._previews.fetch_preview(digest):
+            return len(preview), lambda offset, end: split_buffer(memoryview(preview)[offset:end])
         await store.verify_blob_once(digest)
         if (
             claimed_size

@@ -1,21 +1,30 @@
-"""Resumable uploads of reveals, from the first byte to the logged receipt.
+"""The path of a reveal from its first byte to its receipt, in the order of this file.
 
-A reveal is stamped once, with the arrival of its last byte. Nothing before that waits for the log,
-for a peer or for another upload. While the node has the bytes, only the seal discards a stamp.
+1. `receive_reveal` admits a request, and `_read_body` passes once over each chunk: hash, write,
+   checksum, sketch and preview. A large update is forwarded to its replicas meanwhile.
+2. The last byte gets the reveal's only stamp. Nothing before that waits for the log, for a peer or
+   for another upload. While the node has the bytes, only the seal discards a stamp.
+3. `_decide_reveal` finishes the copies, each of which ends with the log entry, and logs that.
+
+A replica enters at `adopt_reveal` if the receiver fails. See journal/one-pass-storage.md.
 """
 
 import asyncio
 import contextlib
-from collections.abc import AsyncIterator
+import time
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
+import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from hearthline.client.storage_reveals import UploadState
-from hearthline.client.storage_transport import CHUNK_SIZE, read_file
-from hearthline.protocol.arithmetic.preview_codec import create_preview_encoder
-from hearthline.protocol.crypto import PublicKey, Signed
+from hearthline.client.storage_transport import CHUNK_SIZE
+from hearthline.pool.files import compute_blob_ref
+from hearthline.protocol.crypto import Count, PublicKey, Signed
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -24,24 +33,46 @@ from hearthline.protocol.records import Phase, Status
 from hearthline.service.application import SERVER_TIMING
 from hearthline.storage import timing
 from hearthline.storage.bodies import check_body_size
-from hearthline.storage.context import NodeContext, RoundSeeds
+from hearthline.storage.context import NodeContext
+from hearthline.storage.description import PreviewCache
+from hearthline.storage.disk import WRITE_BUFFER_SIZE
 from hearthline.storage.heartbeat import HeartbeatLogger
-from hearthline.storage.ingress import Chunk, Ingress, has_received_body
+from hearthline.storage.ingress import Ingress, has_received_body
 from hearthline.storage.limits import ConcurrencyLimit
-from hearthline.storage.orphans import fetch_earliest_arrival_ms
-from hearthline.storage.replication import Replicator, StampedReveal
-from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.orphans import RevealKey, Stamp, fetch_stamps_ms, get_reveal_key
+from hearthline.storage.replication import CopiedReveal, Replicator, RevealCopies
 from hearthline.storage.unchecked import UncheckedLimit
-from hearthline.storage.upload import UpdateDescription, Upload
-from hearthline.timing import CHECK_INTERVAL_S, STALL_TIMEOUT_S
+from hearthline.storage.upload import IncompleteUploads, Precheck, StageTimer, Upload
+from hearthline.timing import CHECK_INTERVAL_S, POLL_INTERVAL_S, STALL_TIMEOUT_S
 
 MAX_UNCHECKED_UPLOADS = 4096  # that have bytes, and wait for a coordinator's check
 MAX_REQUESTS_PER_REVEAL = 64
 MAX_INTERRUPTED_UPLOADS = 1024  # kept for resumption; connections bound the active ones
-MAX_CONCURRENT_COPIES = 10  # each has a warm connection; the others wait in order
 
-_UploadKey = tuple[int, PublicKey]  # round number and worker
-_Precheck = asyncio.Task[Signed[Receipt] | None]
+_MIN_FORWARDED_SIZE = 4 * WRITE_BUFFER_SIZE  # a smaller update fits into one round trip anyway
+_NORMAL_BACKLOG_TRANSFER_COUNT = 10  # copies share the link, and pause before the deadline
+
+
+class RevealQuery(msgspec.Struct, frozen=True):
+    """With `may_redirect` or `max_backlog_ms`, the sender prefers another node to a busy one."""
+
+    offset: Count = 0
+    may_redirect: bool = False
+    max_backlog_ms: Count | None = None
+    previous_node: str = ""  # to which the worker has sent the same reveal, perhaps in time
+
+
+@dataclass(eq=False)
+class _StampedReveal:
+    """A reveal of which the node has all bytes, until it is logged or refused."""
+
+    message: Signed[Reveal]
+    copies: RevealCopies = field(default_factory=RevealCopies)
+    timer: StageTimer = field(default_factory=StageTimer)
+    previous_node: str = ""
+    task: asyncio.Task[Signed[Receipt]] = field(init=False)
+    next_copy_error: asyncio.Future[RefusedError] = field(default_factory=asyncio.Future)
+    copy_scope: asyncio.Timeout | None = None  # the seal ends it
 
 
 class RevealReceiver:
@@ -53,74 +84,39 @@ class RevealReceiver:
         replicator: Replicator,
         heartbeats: HeartbeatLogger,
         ingress: Ingress,
+        previews: PreviewCache,
     ) -> None:
         self._context = context
         self._replicator = replicator
         self._heartbeats = heartbeats
         self._arrivals_ms = heartbeats.planner.reveal_arrivals_ms
         self._ingress = ingress
-        self._uncopied_count = 0
+        self._previews = previews
         self._unchecked_limit = UncheckedLimit(context.store.disk, MAX_UNCHECKED_UPLOADS)
         self._request_limit = ConcurrencyLimit(MAX_REQUESTS_PER_REVEAL, "requests per reveal")
-        self._copy_slots: dict[int, asyncio.Semaphore] = {}  # by their count
-        self._incomplete: dict[_UploadKey, Upload] = {}
-        # Those without a request, oldest first. A refusal of the check still drops the upload.
-        self._interrupted: dict[_UploadKey, _Precheck] = {}
-        self._complete: dict[_UploadKey, tuple[Upload, asyncio.Task[Signed[Receipt]]]] = {}
+        self._incomplete = IncompleteUploads(context, MAX_INTERRUPTED_UPLOADS)
+        self._forwarded_keys: set[RevealKey] = set()  # a worker can make its early copies fail
+        self._stamped: dict[RevealKey, _StampedReveal] = {}
         heartbeats.get_upload_sizes = lambda: {
-            key: upload.file.size for key, upload in self._incomplete.items()
+            key: upload.file.size for key, upload in self._incomplete.uploads.items()
         }
 
-    @property
-    def upload_count(self) -> int:
-        """The number of reveals that have started and are not logged."""
-        return len(self._incomplete) + len(self._complete)
-
-    def get_upload_state(self, round_number: int, worker: PublicKey) -> UploadState:
-        """Return how far the reveal of `worker` has come on this node."""
-        key = (round_number, worker)
-        if round_number:  # not the node's probe of its own URL
-            self._heartbeats.record_worker_contact(worker)
-        upload = self._complete[key][0] if key in self._complete else self._incomplete.get(key)
-        has_request = self._request_limit.get_count(key) > 0
-        offset = upload.file.size if upload else 0
-        remaining_ms = max(0, int(1000 * self._ingress.get_remaining_s()))
-        if remaining_ms and self._context.status.round_number != round_number:
-            remaining_ms = 0
-        is_connected = self._heartbeats.is_connected and not self._context.is_slow
-        contact_ms = self._heartbeats.planner.worker_contact_ms
-        is_delayed = self._heartbeats.planner.allowances.is_delayed_by_link(key)
-        return UploadState(offset, has_request, is_connected, remaining_ms, contact_ms, is_delayed)
-
     async def receive_reveal(
-        self,
-        request: web.Request,
-        message: Signed[Reveal],
-        offset: int,
-        may_redirect: bool,
-        max_backlog_ms: int | None,
+        self, request: web.Request, message: Signed[Reveal], query: RevealQuery
     ) -> Signed[Receipt]:
-        """Receive the update's bytes from `offset` on, and return its receipt.
-
-        With `may_redirect` or `max_backlog_ms`, the sender prefers another node to a busy one.
-        """
-        context, key = self._context, (message.body.round_number, message.key)
+        """Receive the update's bytes from `query.offset` on, and return its receipt."""
+        context, key = self._context, get_reveal_key(message)
         context.check_signature(message)
-        check_body_size(request, max(0, message.body.size - offset))
+        check_body_size(request, max(0, message.body.size - query.offset))
         await self._ingress.wait_for_timely_bytes(self._ingress.get_arrival_ms(request))
         with self._request_limit.acquire_slot(key):
             await self._ingress.wait_for_earlier_bytes(request, key)
-            if key not in self._complete:
-                if may_redirect and self._ingress.get_remaining_s() > STALL_TIMEOUT_S:
-                    context.check_link()
-                if may_redirect and not has_received_body(request):
-                    self._ingress.check_capacity(message.body.size - offset)
-                if max_backlog_ms is not None:
-                    self._ingress.check_backlog(self._uncopied_count, max_backlog_ms)
+            if key not in self._stamped:
+                self._check_load(request, query)
                 precheck = context.start_task(self._check_reveal(message))
                 knows_job = context.has_seen_round(key[0])
                 try:
-                    await self._receive_upload(request, message, offset, precheck)
+                    upload = await self._read_body(request, message, query.offset, precheck)
                 except RefusedError as error:
                     if receipt := await self._resolve_precheck(request, key, precheck, error):
                         return receipt
@@ -128,52 +124,27 @@ class RevealReceiver:
                         text = f"the node has not seen round {key[0]}, whose job may be new"
                         raise RefusedError(ErrorCode.UNAVAILABLE, text) from error
                     raise
-            upload, task = self._complete[key]
-            if upload.message.body != message.body:
+                self._stamp_upload(upload, precheck)
+            reveal = self._stamped[key]
+            if reveal.message.body != message.body:
                 raise RefusedError(ErrorCode.UNAVAILABLE, "another reveal of this key is pending")
-            failure = upload.next_copy_error
-            futures: list[asyncio.Future[Any]] = [task, failure]
+            reveal.previous_node = query.previous_node or reveal.previous_node
+            copy_error = reveal.next_copy_error
+            futures: list[asyncio.Future[Any]] = [reveal.task, copy_error]
             await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
-            if not task.done():
-                raise RefusedError.from_refusal(failure.result().refusal)
-            return task.result()
+            if not reveal.task.done():
+                raise RefusedError.from_refusal(copy_error.result().refusal)
+            return reveal.task.result()
 
-    async def adopt_reveal(self, reveal: StampedReveal) -> None:
-        """Treat the local copy of `reveal` as an upload with its stamp, unless it is logged."""
-
-        async def read_chunks() -> AsyncIterator[Chunk]:
-            async for data in read_file(context.store.get_whole_file(reveal.digest)):
-                yield Chunk(bytes(data), reveal.arrival_ms)
-
-        context = self._context
-        if await (precheck := context.start_task(self._check_reveal(reveal.message))):
-            return
-        upload = Upload(context, reveal.message)
-        with contextlib.ExitStack() as stack:
-            stack.callback(upload.file.discard)
-            await upload.receive_body(read_chunks(), 0, lambda size: asyncio.sleep(0))
-            if upload.key not in self._complete:
-                stack.pop_all()
-                if other := self._incomplete.get(upload.key):
-                    self._drop_upload(other, "the node has this reveal; retry for the result")
-                self._complete_upload(upload, precheck)
-            elif self._complete[upload.key][0].message.body == reveal.message.body:
-                with contextlib.suppress(KeyError):  # the round is sealed
-                    arrival_ms = self._arrivals_ms[upload.key]
-                    self._arrivals_ms[upload.key] = min(arrival_ms, reveal.arrival_ms)
-
-    async def drop_sealed_uploads(self) -> None:
-        """Drop incomplete uploads and stamps whenever their round is sealed, until cancelled."""
-        while True:
-            status = self._context.status
-            for upload in list(self._incomplete.values()):
-                if _is_sealed(status, upload.message.body.round_number):
-                    # Not `reveal_late`: another node may have logged the same reveal.
-                    self._drop_upload(upload, "the round is sealed; retry for the result")
-            for key in self._complete:
-                if _is_sealed(status, key[0]):  # a stalled copy must not delay the next round
-                    self._arrivals_ms.pop(key, None)
-            await self._context.wait_for_change(status.version)
+    def _check_load(self, request: web.Request, query: RevealQuery) -> None:
+        """Send the worker to another node if it allows that, and this one would delay it."""
+        if query.may_redirect and self._ingress.get_remaining_s() > STALL_TIMEOUT_S:
+            self._context.check_link()
+        if query.may_redirect and not has_received_body(request):
+            self._ingress.check_capacity(request.content_length or 0)
+        if query.max_backlog_ms is not None:
+            uncopied_count = sum(item.copy_scope is not None for item in self._stamped.values())
+            self._ingress.check_backlog(uncopied_count, self._backlog_ms, query.max_backlog_ms)
 
     async def _check_reveal(self, message: Signed[Reveal]) -> Signed[Receipt] | None:
         """Return the receipt of a logged reveal and None for an acceptable one, or refuse it."""
@@ -181,8 +152,61 @@ class RevealReceiver:
         outcome.raise_refusal()
         return outcome.receipt
 
+    async def _read_body(
+        self, request: web.Request, message: Signed[Reveal], offset: int, precheck: Precheck
+    ) -> Upload:
+        """Return the complete and verified upload. Until `precheck` ends, it is only stored."""
+
+        async def admit_chunk(size: int) -> None:
+            await self._unchecked_limit.reserve_bytes(precheck, size)
+            if precheck.done() and not is_decided() and upload.has_request:
+                if seeds := self._context.get_seeds(message.body.round_number):
+                    upload.start_description(seeds)
+                self._forward_upload(upload)
+
+        def is_decided() -> bool:
+            return not precheck.cancelled() and bool(precheck.exception() or precheck.result())
+
+        def drop_if_decided(_: object) -> None:
+            if is_decided():
+                reason = "the coordinators need no upload; retry for the result"
+                self._incomplete.drop_upload(upload, reason)
+
+        upload = self._incomplete.open_upload(message, offset)
+        request[SERVER_TIMING] = upload.timer.stages_ms
+        precheck.add_done_callback(drop_if_decided)
+        self._unchecked_limit.record_bytes(precheck, upload.file.size)
+        try:
+            body = self._ingress.read_reveal(request, upload.key, message.body.size - offset)
+            async with contextlib.aclosing(body) as chunks:
+                await upload.receive_body(chunks, offset, admit_chunk)
+        except RefusedError as error:
+            if error.code is ErrorCode.OVERLOADED:  # too many uploads wait for their check
+                self._heartbeats.planner.record_need_for_log()
+            if upload.file.has_failed or not error.code.is_retryable:
+                self._incomplete.drop_upload(upload, error.refusal.message)
+            self._incomplete.keep_for_resumption(upload, precheck)
+            raise
+        return self._incomplete.uploads.pop(upload.key)
+
+    def _forward_upload(self, upload: Upload) -> None:
+        """Start the copies of a large `upload`, once its rate shows that it ends soon."""
+        reveal, size = upload.message.body, upload.file.written_size
+        if (
+            not size
+            or reveal.size - size < _MIN_FORWARDED_SIZE
+            or upload.key in self._forwarded_keys
+        ):
+            return
+        remaining_s = (time.monotonic() - upload.start_s) * (reveal.size - size) / size
+        if remaining_s < timing.MAX_EARLY_COPY_S and self._context.is_member:
+            self._forwarded_keys.add(upload.key)
+            location = self._replicator.get_update_location(reveal.round_number)
+            blob = BlobRef(reveal.digest, reveal.size)
+            self._replicator.start_early_copies(upload.copies, upload.file, blob, location)
+
     async def _resolve_precheck(
-        self, request: web.Request, key: _UploadKey, precheck: _Precheck, error: RefusedError
+        self, request: web.Request, key: RevealKey, precheck: Precheck, error: RefusedError
     ) -> Signed[Receipt] | None:
         """Return or raise the coordinator's answer, if it takes precedence over `error`."""
         try:
@@ -192,175 +216,214 @@ class RevealReceiver:
             await self._unchecked_limit.reserve_bytes(precheck, buffered_size)
             return await precheck
         finally:
-            if self._interrupted.get(key) is not precheck:
+            if self._incomplete.prechecks.get(key) is not precheck:
                 precheck.cancel()
 
-    async def _receive_upload(
-        self, request: web.Request, message: Signed[Reveal], offset: int, precheck: _Precheck
+    def _stamp_upload(self, upload: Upload, precheck: Precheck) -> None:
+        upload.timer.finish_stage("body")
+        reveal = _StampedReveal(upload.message, upload.copies, upload.timer)
+        store_reveal = partial(self._store_upload, reveal, upload)
+        arrival_ms = self._heartbeats.planner.allowances.stamp_reveal(upload.key, upload.arrival_ms)
+        self._start_decision(reveal, arrival_ms, precheck, store_reveal)
+        reveal.task.add_done_callback(lambda _: upload.close())
+
+    async def adopt_reveal(self, entry: RevealEntry) -> None:
+        """Finish the reveal of `entry`, which is in the store, unless it is logged."""
+        key = get_reveal_key(entry.message)
+        if await (precheck := self._context.start_task(self._check_reveal(entry.message))):
+            return
+        if key not in self._stamped:
+            if upload := self._incomplete.uploads.get(key):
+                self._incomplete.drop_upload(
+                    upload, "the node has this reveal; retry for the result"
+                )
+            reveal = _StampedReveal(entry.message)
+            store_reveal = partial(self._copy_reveal, reveal, entry, is_cached=True)
+            self._start_decision(reveal, entry.arrival_ms, precheck, store_reveal)
+        elif self._stamped[key].message.body == entry.message.body:
+            self._lower_stamp(key, entry.arrival_ms)
+
+    def _start_decision(
+        self,
+        reveal: _StampedReveal,
+        arrival_ms: int,
+        precheck: Precheck,
+        store_reveal: Callable[[], Awaitable[RevealEntry | None]],
     ) -> None:
-        def drop_if_decided(_: object) -> None:
-            if not precheck.cancelled() and (precheck.exception() or precheck.result()):
-                self._drop_upload(upload, "the coordinators need no upload; retry for the result")
+        key = get_reveal_key(reveal.message)
+        self._arrivals_ms[key], self._stamped[key] = arrival_ms, reveal
+        reveal.task = self._context.start_task(self._decide_reveal(reveal, precheck, store_reveal))
 
-        upload = self._open_upload(message, offset)
-        request[SERVER_TIMING] = upload.stages_ms
-        precheck.add_done_callback(drop_if_decided)
-        self._unchecked_limit.record_bytes(precheck, upload.file.size)
-        reserve_bytes = partial(self._unchecked_limit.reserve_bytes, precheck)
-        try:
-            body = self._ingress.read_reveal(request, upload.key, message.body.size - offset)
-            async with contextlib.aclosing(body) as chunks:
-                await upload.receive_body(chunks, offset, reserve_bytes)
-        except RefusedError as error:
-            if error.code is ErrorCode.OVERLOADED:  # too many uploads wait for their check
-                self._heartbeats.planner.record_need_for_log()
-            if upload.file.has_failed or not error.code.is_retryable:
-                self._drop_upload(upload, error.refusal.message)
-            self._keep_for_resumption(upload, precheck)
-            raise
-        self._complete_upload(self._incomplete.pop(upload.key), precheck)
-
-    def _complete_upload(self, upload: Upload, precheck: _Precheck) -> None:
-        allowances = self._heartbeats.planner.allowances
-        self._arrivals_ms[upload.key] = allowances.stamp_reveal(upload.key, upload.arrival_ms)
-        upload.finish_stage("body")
-        task = self._context.start_task(self._finish_upload(upload, precheck))
-        self._complete[upload.key] = (upload, task)
-
-    def _open_upload(self, message: Signed[Reveal], offset: int) -> Upload:
-        upload = self._incomplete.get((message.body.round_number, message.key))
-        received_size = upload.file.size if upload and upload.message.body == message.body else 0
-        if offset > received_size:
-            text = f"offset is {offset}, but the node has {received_size} bytes of this update"
-            raise RefusedError(ErrorCode.WRONG_OFFSET, text)
-        if upload and offset:
-            self._cancel_interrupted_check(upload)
-            return upload
-        if upload:
-            self._drop_upload(upload, "a newer request restarted this upload")
-        upload = Upload(self._context, message)
-        self._incomplete[upload.key] = upload
-        return upload
-
-    def _keep_for_resumption(self, upload: Upload, precheck: _Precheck) -> None:
-        if self._incomplete.get(upload.key) is upload and not upload.has_request:
-            self._interrupted.setdefault(upload.key, precheck)
-            if len(self._interrupted) > MAX_INTERRUPTED_UPLOADS:
-                oldest = self._incomplete[next(iter(self._interrupted))]
-                self._drop_upload(oldest, "it was abandoned")
-
-    def _cancel_interrupted_check(self, upload: Upload) -> None:
-        if precheck := self._interrupted.pop(upload.key, None):
-            precheck.cancel()
-
-    def _drop_upload(self, upload: Upload, reason: str) -> None:
-        if self._incomplete.get(upload.key) is upload:
-            del self._incomplete[upload.key]
-            self._cancel_interrupted_check(upload)
-            upload.interrupt_request(reason)
-            upload.file.discard()
-
-    async def _finish_upload(self, upload: Upload, precheck: _Precheck) -> Signed[Receipt]:
-        """Decide a complete `upload`, even if its sender disconnects."""
-        unlogged_reveals, digest = self._replicator.unlogged_reveals, upload.message.body.digest
+    async def _decide_reveal(
+        self,
+        reveal: _StampedReveal,
+        precheck: Precheck,
+        store_reveal: Callable[[], Awaitable[RevealEntry | None]],
+    ) -> Signed[Receipt]:
+        """Log or refuse `reveal`, even if its sender disconnects."""
+        key = get_reveal_key(reveal.message)
         try:
             receipt = await precheck
-            if receipt is None and await self._wait_until_timely(upload):
-                receipt = await self._log_upload(upload)
-            receipt = receipt or await self._check_reveal(upload.message)
+            if (
+                not receipt
+                and await self._wait_until_timely(reveal)
+                and (entry := await store_reveal())
+            ):
+                outcome = await self._context.append_entry(entry)
+                reveal.timer.finish_stage("log")
+                outcome.raise_refusal()
+                receipt = outcome.receipt
+            receipt = receipt or await self._check_reveal(reveal.message)
         finally:
-            upload.file.discard()
-            del self._complete[upload.key]
-            if (copied := unlogged_reveals.get(digest)) and copied.message is upload.message:
-                del unlogged_reveals[digest]
-            self._arrivals_ms.pop(upload.key, None)
+            del self._stamped[key]
+            self._arrivals_ms.pop(key, None)
         if receipt is None:
             raise RefusedError(ErrorCode.UNAVAILABLE, "the round is sealed; retry for the result")
         return receipt
 
-    async def _wait_until_timely(self, upload: Upload) -> bool:
-        """Return True once the arrival is within the deadline, and False once the round is sealed.
+    async def _wait_until_timely(self, reveal: _StampedReveal) -> bool:
+        """Return True once the stamp is within the deadline, and False once the round is sealed.
 
-        Until the seal, an outage may have moved the deadline, and another node may log the reveal.
+        Until the seal, an outage may move the deadline, and another node may have an earlier stamp.
         """
-        context, arrivals_ms = self._context, self._arrivals_ms
-        arrival_ms = upload.arrival_ms
-        while not _is_sealed(context.status, upload.message.body.round_number):
-            # The clock's upper bound falls when an outage has stopped the pool time.
-            arrival_ms = min(arrival_ms, arrivals_ms[upload.key], self._heartbeats.read_clock_ms())
-            arrivals_ms[upload.key], status = arrival_ms, context.status
-            if arrival_ms <= status.reveal_deadline_ms:
-                return True
-            arrival_ms = await fetch_earliest_arrival_ms(context, upload.message, arrival_ms)
-            if arrival_ms > status.reveal_deadline_ms:
-                await context.wait_for_change(status.version, CHECK_INTERVAL_S)
+        context, key = self._context, get_reveal_key(reveal.message)
+
+        async def borrow_stamps() -> None:
+            while True:
+                names = {*context.peers.health.slow_names, reveal.previous_node} - {
+                    context.name,
+                    "",
+                }
+                for arrival_ms in await fetch_stamps_ms(context, reveal.message, names):
+                    self._lower_stamp(key, arrival_ms)
+                await asyncio.sleep(CHECK_INTERVAL_S)
+
+        with contextlib.ExitStack() as stack:
+            borrowing = None
+            while not _is_sealed(status := context.status, key[0]):
+                # The clock's upper bound falls when an outage has stopped the pool time.
+                self._lower_stamp(key, self._heartbeats.read_clock_ms())
+                if self._arrivals_ms[key] <= status.reveal_deadline_ms:
+                    return True
+                if borrowing is None:
+                    stack.callback((borrowing := context.start_task(borrow_stamps())).cancel)
+                await context.wait_for_change(status.version, POLL_INTERVAL_S)
         return False
 
-    async def _log_upload(self, upload: Upload) -> Signed[Receipt] | None:
-        context, reveal = self._context, upload.message.body
+    async def _store_upload(self, reveal: _StampedReveal, upload: Upload) -> RevealEntry | None:
+        """Write and describe the last chunk of `upload`, and copy it."""
+        context, store, round_number = self._context, self._context.store, upload.key[0]
         arrival_ms = self._arrivals_ms[upload.key]
-        stamped_reveal = StampedReveal(upload.message, context.name, arrival_ms)
-        self._replicator.unlogged_reveals[reveal.digest] = stamped_reveal
-        location = self._replicator.get_update_location(reveal.round_number)
-        seeds = await context.wait_for_seeds(reveal.round_number)
-        blob = await context.store.add_file(upload.file, location)
-        upload.finish_stage("file")
-        while not (stored := await self._store_upload(upload, blob, location, seeds)):
-            await asyncio.sleep(CHECK_INTERVAL_S)
-            if receipt := await self._check_reveal(upload.message):  # refused after the seal
-                return receipt
-        upload.finish_stage("copies")
-        holders, (checksum, sketch), preview = stored
-        entry = RevealEntry(upload.message, arrival_ms, holders, checksum, sketch, preview)
-        outcome = await context.append_entry(entry)
-        upload.finish_stage("log")
-        outcome.raise_refusal()
-        return outcome.receipt
+        describer = upload.start_description(await context.wait_for_seeds(round_number))
+        blob = await store.add_file(upload.file, self._replicator.get_update_location(round_number))
+        description = await describer.finish_description(self._previews)
+        reveal.timer.finish_stage("file")
+        entry = RevealEntry(upload.message, arrival_ms, (), *description)
+        self._previews.record_source(entry)
+        copied_entry = await self._copy_reveal(reveal, entry)
+        if copied_entry and len(copied_entry.holders) == 1:  # else a replica has hashed the file
+            stored = await store.disk.run_computation(partial(compute_blob_ref, upload.file.path))
+            if stored != blob:
+                store.add_suspect(blob.digest)
+                raise RefusedError(ErrorCode.UNAVAILABLE, "the node's disk corrupted the upload")
+        return copied_entry
 
-    async def _store_upload(
-        self, upload: Upload, blob: BlobRef, location: Location, seeds: RoundSeeds
-    ) -> tuple[tuple[str, ...], UpdateDescription, BlobRef | None] | None:
-        """Return the holders, description and preview, or None if too few peers took a copy."""
-        context = self._context
-
-        async def store_copies() -> tuple[str, ...]:
-            try:
-                return (await self._replicator.store_copies(blob, location)).holders
-            except RefusedError as error:
-                if context.store.get_path(blob.digest) is None:
-                    raise
-                upload.report_copy_error(error)
-                return ()
-
-        slot_count = round(timing.COPY_BACKLOG_S / context.compute_transfer_s(context.update_size))
-        slot_count = min(max(2, slot_count), MAX_CONCURRENT_COPIES)
-        self._uncopied_count += 1
-        try:
-            async with self._copy_slots.setdefault(slot_count, asyncio.Semaphore(slot_count)):
-                upload.finish_stage("queue")
-                holders, derived = await asyncio.gather(
-                    store_copies(), self._describe_upload(upload, seeds)
-                )
-        finally:
-            self._uncopied_count -= 1
-        return (holders, *derived) if holders else None
-
-    async def _describe_upload(
-        self, upload: Upload, seeds: RoundSeeds
-    ) -> tuple[UpdateDescription, BlobRef | None]:
-        """Return the description of `upload`, and its stored preview if the pool has previews."""
-        context, store = self._context, self._context.store
-        is_screened = upload.message.key in seeds.screened_workers
-        encoder = create_preview_encoder(
-            context.parameters, context.spec.value_count, seeds.challenge, is_screened=is_screened
+    async def _copy_reveal(
+        self, reveal: _StampedReveal, entry: RevealEntry, is_cached: bool = False
+    ) -> RevealEntry | None:
+        """Return `entry` with its holders, or None once it is logged elsewhere or sealed."""
+        context, body = self._context, entry.message.body
+        blob, location = (
+            BlobRef(body.digest, body.size),
+            self._replicator.get_update_location(body.round_number),
         )
-        if encoder is None:
-            return await upload.describe_file(seeds), None
-        location = Location(BlobKind.SUM, upload.message.body.round_number)
-        with store.disk.create_partial_file(0) as file:
-            description = await upload.describe_file(seeds, encoder, file)
-            preview = await store.add_file(file, location)
-        return description, await self._replicator.store_preview(preview, location)
+        if is_cached and (stored := context.store.get_location(body.digest)):
+            location = replace(location, copyset=stored.copyset)  # that of the receiver
+        reveal.copies.set_trailer(CopiedReveal(entry, context.name))
+        try:
+            async with asyncio.timeout(None) as reveal.copy_scope:
+                while not blob.holders:
+                    try:
+                        blob = await self._replicator.store_copies(
+                            blob, location, is_cached=is_cached, reveal=reveal.copies
+                        )
+                    except RefusedError as error:
+                        if context.store.get_path(blob.digest) is None:
+                            raise
+                        reveal.next_copy_error.set_result(error)  # its senders try another node
+                        reveal.next_copy_error = asyncio.Future()
+                        await asyncio.sleep(CHECK_INTERVAL_S)
+                        if await self._check_reveal(entry.message):
+                            return None
+        except TimeoutError:
+            return None
+        finally:
+            reveal.copy_scope = None
+            reveal.copies.cancel_early_copies()
+        reveal.timer.finish_stage("queue", reveal.copies.latest_start_s)
+        reveal.timer.finish_stage("copies")
+        preview = entry.preview and replace(entry.preview, holders=blob.holders)
+        return replace(entry, holders=blob.holders, preview=preview)
+
+    async def drop_sealed_uploads(self) -> None:
+        """Drop the uploads, stamps and copies of each round that is sealed, until cancelled."""
+        while True:
+            status = self._context.status
+            for key, upload in list(self._incomplete.uploads.items()):
+                if _is_sealed(status, key[0]):
+                    # Not `reveal_late`: another node may have logged the same reveal.
+                    self._incomplete.drop_upload(
+                        upload, "the round is sealed; retry for the result"
+                    )
+            for key, reveal in self._stamped.items():
+                if _is_sealed(status, key[0]):
+                    self._arrivals_ms.pop(key, None)
+                    if reveal.copy_scope and not reveal.copy_scope.expired():
+                        reveal.copy_scope.reschedule(0)
+            if status.phase is not Phase.REVEAL:
+                self._forwarded_keys.clear()
+            await self._context.wait_for_change(status.version)
+
+    @property
+    def upload_count(self) -> int:
+        """The number of reveals that have started and are not logged."""
+        return len(self._incomplete.uploads) + len(self._stamped)
+
+    def get_stamp(self, key: RevealKey) -> Stamp | None:
+        """Return the stamp of a reveal that the node has completely, and has not logged."""
+        arrival_ms = self._arrivals_ms.get(key)
+        return None if arrival_ms is None else Stamp(self._stamped[key].message, arrival_ms)
+
+    def get_upload_state(self, round_number: int, worker: PublicKey) -> UploadState:
+        """Return how far the reveal of `worker` has come on this node."""
+        key = (round_number, worker)
+        if round_number:  # not the node's probe of its own URL
+            self._heartbeats.record_worker_contact(worker)
+        reveal, upload = self._stamped.get(key), self._incomplete.uploads.get(key)
+        offset = reveal.message.body.size if reveal else upload.file.size if upload else 0
+        remaining_ms = max(0, int(1000 * self._ingress.get_remaining_s()))
+        if remaining_ms and self._context.status.round_number != round_number:
+            remaining_ms = 0
+        return UploadState(
+            offset,
+            self._request_limit.get_count(key) > 0,
+            self._heartbeats.is_connected and not self._context.is_slow,
+            remaining_ms,
+            self._heartbeats.planner.worker_contact_ms,
+            self._heartbeats.planner.allowances.is_delayed_by_link(key),
+            self._backlog_ms if reveal and reveal.copies in self._replicator.backlog else 0,
+        )
+
+    @property
+    def _backlog_ms(self) -> int:
+        """For how much longer than normal, and than at the peers, reveals wait for a first copy."""
+        size = _NORMAL_BACKLOG_TRANSFER_COUNT * self._context.update_size
+        excess_s = self._replicator.backlog.excess_s - self._context.compute_transfer_s(size)
+        return max(0, int(1000 * excess_s))
+
+    def _lower_stamp(self, key: RevealKey, arrival_ms: int) -> None:
+        if key in self._arrivals_ms:  # else the round is sealed
+            self._arrivals_ms[key] = min(self._arrivals_ms[key], arrival_ms)
 
 
 def _is_sealed(status: Status, round_number: int) -> bool:

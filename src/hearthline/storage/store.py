@@ -84,6 +84,7 @@ class BlobStore:
         self.directory = directory
         self._root = directory / BLOBS_DIRECTORY
         self._root.mkdir(exist_ok=True)
+        self._get_directory = functools.lru_cache(self._join_directory)
         sync_path(directory)
         sync_path(directory.parent)
         self._public_directory = public_directory
@@ -186,21 +187,22 @@ class BlobStore:
 
         An intact file of the same blob is used instead, since it may be the fsynced copy.
         """
-        await file.flush()
         blob = file.get_blob()
         async with self._get_lock(blob.digest):
             previous = self._files.get(blob.digest)
-            is_intact = previous is not None and await self._verify_file(previous)
-            if not (is_intact and await self._extend_lifetime(blob.digest, location)):
-                location = max(location, previous.location) if previous else location
-                target = self._get_directory(location) / blob.digest
-                store_file = replace_file if previous else link_file
-                await self.disk.run_operation(
-                    lambda: store_file(file.path, target), is_slow=previous is not None
-                )
-                self._index_file(
-                    _File(blob.digest, blob.size, location, FileState.INTACT, previous is None)
-                )
+            location = max(location, previous.location) if previous else location
+            target = self._get_directory(location) / blob.digest
+            if previous is None:
+                await file.flush(lambda: link_file(file.path, target))
+            else:
+                await file.flush()
+                is_intact = await self._verify_file(previous)
+                if is_intact and await self._extend_lifetime(blob.digest, location):
+                    return blob
+                await self.disk.run_operation(lambda: replace_file(file.path, target), is_slow=True)
+            self._index_file(
+                _File(blob.digest, blob.size, location, FileState.INTACT, previous is None)
+            )
         return blob
 
     async def retain_blob(self, digest: Digest, location: Location) -> bool:
@@ -288,7 +290,7 @@ class BlobStore:
             lambda: shutil.rmtree(directory, ignore_errors=True), is_slow=True
         )
 
-    def _get_directory(self, location: Location) -> Path:
+    def _join_directory(self, location: Location) -> Path:
         return self._root / str(location)
 
     def _get_file_path(self, file: _File) -> Path:

@@ -1,54 +1,58 @@
-"""The body of one reveal, which may arrive in several requests."""
+"""The bodies of reveals, each of which may arrive in several requests."""
 
 import asyncio
 import contextlib
 import time
 from collections.abc import AsyncIterator, Awaitable, Callable
-from functools import partial
-from typing import NamedTuple
 
-import numpy as np
 from blake3 import blake3
 
-from hearthline.protocol.arithmetic.preview_codec import PreviewEncoder
-from hearthline.protocol.arithmetic.previews import CHUNK_LENGTH
-from hearthline.protocol.arithmetic.sketch import ChecksumAndSketchBuilder
 from hearthline.protocol.arithmetic.tensors import find_update_header
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.messages import Reveal
+from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.storage.bodies import check_header
 from hearthline.storage.context import NodeContext, RoundSeeds
-from hearthline.storage.disk import PartialFile
+from hearthline.storage.description import UpdateDescriber
 from hearthline.storage.ingress import Chunk
+from hearthline.storage.orphans import RevealKey, get_reveal_key
+from hearthline.storage.replication import RevealCopies
 
-_ByteReserver = Callable[[int], Awaitable[None]]
+Precheck = asyncio.Task[Signed[Receipt] | None]  # the check of a reveal, beside its upload
 
-_VALUES_PER_STEP = 8 * CHUNK_LENGTH  # their part of the preview is in memory at once
+_ChunkAdmission = Callable[[int], Awaitable[None]]
 
 
-class UpdateDescription(NamedTuple):
-    """What a node derives from the verified bytes of an update."""
+class StageTimer:
+    """The durations of the consecutive stages of a reveal."""
 
-    checksum: int
-    sketch: bytes
+    def __init__(self) -> None:
+        self.stages_ms: dict[str, int] = {}
+        self._start_s = time.monotonic()
+
+    def finish_stage(self, name: str, end_s: float | None = None) -> None:
+        """Record the time from the previous stage until `end_s` or now as the stage `name`."""
+        end_s = time.monotonic() if end_s is None else end_s
+        start_s, self._start_s = self._start_s, max(self._start_s, end_s)
+        self.stages_ms[name] = round(1000 * (self._start_s - start_s))
 
 
 class Upload:
-    """The received prefix of one update."""
+    """The received prefix of one update, and the work that has begun on it."""
 
     def __init__(self, context: NodeContext, message: Signed[Reveal]) -> None:
         spec, size = context.spec, message.body.size
         if (header := find_update_header(spec, size)) is None:
             raise RefusedError(ErrorCode.MALFORMED, f"no update of this pool has {size} bytes")
         self.message = message
-        self.key = (message.body.round_number, message.key)
+        self.key = get_reveal_key(message)
         self.file = context.store.disk.create_partial_file(size)
-        self.stages_ms: dict[str, int] = {}  # the duration of each finished stage
+        self.describer: UpdateDescriber | None = None
+        self.copies = RevealCopies()
+        self.timer = StageTimer()
+        self.start_s = time.monotonic()
         self.arrival_ms = 0  # an upper bound of the pool time at which the prefix had arrived
-        self.next_copy_error: asyncio.Future[RefusedError] = asyncio.Future()
-        self._stage_start_s = time.monotonic()
-        self._disk = context.store.disk
+        self._context = context
         self._header = header
         self._value_count = spec.value_count
         self._row_gains_hasher = blake3()
@@ -60,15 +64,19 @@ class Upload:
         """Whether a request is sending this upload."""
         return self._request_scope is not None
 
-    def finish_stage(self, name: str) -> None:
-        """Record the time since the previous stage as the duration of the stage `name`."""
-        start_s, self._stage_start_s = self._stage_start_s, time.monotonic()
-        self.stages_ms[name] = round(1000 * (self._stage_start_s - start_s))
+    def start_description(self, seeds: RoundSeeds) -> UpdateDescriber:
+        """Describe each further write in its thread. The first also describes earlier bytes."""
+        if self.describer is None:
+            self.describer = UpdateDescriber(self._context, seeds, self.message, self.file.path)
+            self.file.consume_chunks = self.describer.add_chunks
+        return self.describer
 
-    def report_copy_error(self, error: RefusedError) -> None:
-        """Answer the waiting requests with `error`, so that their senders try another node."""
-        self.next_copy_error.set_result(error)
-        self.next_copy_error = asyncio.Future()
+    def close(self) -> None:
+        """Stop the copies, and delete the temporary files."""
+        self.copies.cancel_early_copies()
+        self.file.discard()
+        if self.describer is not None:
+            self.describer.close()
 
     def interrupt_request(self, reason: str) -> None:
         """Fail the request that is sending this upload, if any, with a retryable refusal."""
@@ -77,18 +85,18 @@ class Upload:
             self._request_scope, self._interruption_reason = None, reason
 
     async def receive_body(
-        self, chunks: AsyncIterator[Chunk], offset: int, reserve_bytes: _ByteReserver
+        self, chunks: AsyncIterator[Chunk], offset: int, admit_chunk: _ChunkAdmission
     ) -> None:
         """Append `chunks`, which start at `offset`, and return as soon as the last one is read.
 
-        `reserve_bytes` gets the size of each chunk before it is stored, and may refuse it.
+        `admit_chunk` gets the size of each chunk before it is stored, and may refuse it.
         """
         self.interrupt_request("a newer request resumed this upload")
         self._request_scope = scope = asyncio.timeout(None)
         try:
             with contextlib.suppress(TimeoutError):
                 async with scope:
-                    await self._append_chunks(chunks, offset, reserve_bytes)
+                    await self._append_chunks(chunks, offset, admit_chunk)
             if self._request_scope is not scope:
                 raise RefusedError(ErrorCode.UNAVAILABLE, self._interruption_reason)
         finally:
@@ -101,50 +109,12 @@ class Upload:
         if self._row_gains_hasher.hexdigest() != self.message.body.declarations_digest:
             raise RefusedError(ErrorCode.REVEAL_MISMATCH, "row_gains are not the committed ones")
 
-    async def describe_file(
-        self,
-        seeds: RoundSeeds,
-        encoder: PreviewEncoder | None = None,
-        preview_file: PartialFile | None = None,
-    ) -> UpdateDescription:
-        """Read the complete, flushed file once, and append its preview to `preview_file`.
-
-        The bytes are hashed again, since the disk may not return those that were received.
-        """
-        hasher = blake3(self._header)
-        builder, row_gains = ChecksumAndSketchBuilder(seeds.checksum, seeds.challenge), bytearray()
-
-        def read_values(start: int, end: int) -> list[bytes]:
-            preview_parts, buffer = [], np.empty(CHUNK_LENGTH, "<i2")
-            with self.file.path.open("rb") as file:
-                file.seek(len(self._header) + 2 * start)
-                for index in range(start, end, CHUNK_LENGTH):
-                    values = buffer[: end - index]
-                    data = values.data.cast("B")
-                    hasher.update(data[: file.readinto(data)])
-                    builder.add_values(values)
-                    preview_parts += [encoder.encode_chunk(values)] if encoder else []
-                row_gains.extend(file.read() if end == self._value_count else b"")
-            return preview_parts
-
-        for start in range(0, self._value_count, _VALUES_PER_STEP):
-            end = min(start + _VALUES_PER_STEP, self._value_count)
-            preview_parts = await self._disk.run_computation(partial(read_values, start, end))
-            if preview_file is not None:
-                preview_file.append(b"".join(preview_parts))
-                await preview_file.drain()
-        if hasher.update(row_gains).hexdigest() != self.message.body.digest:
-            raise RefusedError(ErrorCode.UNAVAILABLE, "the node's disk corrupted the upload")
-        if encoder and preview_file:
-            preview_file.append(encoder.encode_trailer(bytes(row_gains)))
-        return UpdateDescription(*builder.compute_results())
-
     async def _append_chunks(
-        self, chunks: AsyncIterator[Chunk], offset: int, reserve_bytes: _ByteReserver
+        self, chunks: AsyncIterator[Chunk], offset: int, admit_chunk: _ChunkAdmission
     ) -> None:
         scope, file = self._request_scope, self.file
         async for data, arrival_ms in chunks:
-            await reserve_bytes(len(data))
+            await admit_chunk(len(data))
             if self._request_scope is not scope:  # interrupted, and not cancelled yet
                 break
             new_bytes = data[file.size - offset :]
@@ -156,3 +126,51 @@ class Upload:
             file.append(new_bytes)
             if file.size < self.message.body.size:
                 await file.drain()
+                if self.describer is not None and self._request_scope is scope:
+                    await self.describer.drain_preview()
+
+
+class IncompleteUploads:
+    """Keeps at most `max_interrupted_count` uploads without a request, for their resumption."""
+
+    def __init__(self, context: NodeContext, max_interrupted_count: int) -> None:
+        self.uploads: dict[RevealKey, Upload] = {}
+        # Of those without a request, oldest first. A refusal of the check still drops the upload.
+        self.prechecks: dict[RevealKey, Precheck] = {}
+        self._context = context
+        self._max_interrupted_count = max_interrupted_count
+
+    def open_upload(self, message: Signed[Reveal], offset: int) -> Upload:
+        """Return the upload that continues at `offset`; at 0, a new one."""
+        upload = self.uploads.get(get_reveal_key(message))
+        received_size = upload.file.size if upload and upload.message.body == message.body else 0
+        if offset > received_size:
+            text = f"offset is {offset}, but the node has {received_size} bytes of this update"
+            raise RefusedError(ErrorCode.WRONG_OFFSET, text)
+        if upload and offset:
+            self._cancel_precheck(upload)
+            return upload
+        if upload:
+            self.drop_upload(upload, "a newer request restarted this upload")
+        upload = Upload(self._context, message)
+        self.uploads[upload.key] = upload
+        return upload
+
+    def keep_for_resumption(self, upload: Upload, precheck: Precheck) -> None:
+        """Note that the request of `upload` has ended early."""
+        if self.uploads.get(upload.key) is upload and not upload.has_request:
+            self.prechecks.setdefault(upload.key, precheck)
+            if len(self.prechecks) > self._max_interrupted_count:
+                self.drop_upload(self.uploads[next(iter(self.prechecks))], "it was abandoned")
+
+    def drop_upload(self, upload: Upload, reason: str) -> None:
+        """Delete `upload` unless it is complete, and refuse its request with `reason`."""
+        if self.uploads.get(upload.key) is upload:
+            del self.uploads[upload.key]
+            self._cancel_precheck(upload)
+            upload.interrupt_request(reason)
+            upload.close()
+
+    def _cancel_precheck(self, upload: Upload) -> None:
+        if precheck := self.prechecks.pop(upload.key, None):
+            precheck.cancel()

@@ -16,8 +16,7 @@ from hearthline.protocol.records import Phase
 from hearthline.storage.bodies import read_chunks
 from hearthline.storage.context import NodeContext
 from hearthline.storage.reads import BlobSender
-from hearthline.storage.replication import Replicator
-from hearthline.storage.reveals import MAX_CONCURRENT_COPIES
+from hearthline.storage.replication import MAX_CONCURRENT_COPIES, Replicator
 
 _ZEROS = memoryview(bytes(CHUNK_SIZE))
 

@@ -1,6 +1,6 @@
 """Seeded linear functions of an integer vector: a sketch of distances, and a checksum of equality.
 
-Both view the vector as a matrix of `_ROW_LENGTH` columns. The coefficient of a value is a factor
+Both view the vector as a matrix of `ROW_LENGTH` columns. The coefficient of a value is a factor
 of its column times a factor of its row, so the work is one matrix product and memory does not
 depend on the length. Every float64 partial sum is an integer below 2**53, which makes the results
 exact in any summation order.
@@ -26,11 +26,11 @@ CHECKSUM_MODULUS = 2**61 - 1
 MAX_CHECKED_MAGNITUDE = 2**59
 BLOCK_LENGTH = 2**16  # builders are fastest for parts whose length is a multiple of it
 
-_ROW_LENGTH = 2**12
-_ROWS_PER_BLOCK = BLOCK_LENGTH // _ROW_LENGTH
+ROW_LENGTH = 2**12
+_ROWS_PER_BLOCK = BLOCK_LENGTH // ROW_LENGTH
 _ROWS_PER_PRODUCT = 4  # for more, OpenBLAS starts threads that cost ten times the product
 _MAX_SKETCH_FACTOR = 127
-_LIMB_BITS = 25  # 12 bits of row length + 16 bits of digit + 25 = 53
+LIMB_BITS = 25  # 12 bits of row length + 16 bits of digit + 25 = 53
 _CACHED_SEED_COUNT = 16
 _CACHED_BLOCK_COUNT = 2048
 
@@ -47,9 +47,9 @@ class SketchBuilder:
 
     def add_values(self, values: Integers) -> None:
         """Add the next `values`, of any length."""
-        column_factors = _draw_sketch_columns(self._seed)
+        column_factors = draw_sketch_columns(self._seed)
         for block_index, rows in _split_into_blocks(values, self._index):
-            row_factors = _draw_sketch_rows(self._seed, block_index)[: len(rows)]
+            row_factors = draw_sketch_rows(self._seed, block_index)[: len(rows)]
             for shift, products in _multiply_by_digits(rows, column_factors, 32):
                 self._totals += (products * row_factors).sum(axis=0) << shift
         self._index += len(values)
@@ -73,41 +73,12 @@ class ChecksumBuilder:
 
     def add_values(self, values: Integers) -> None:
         """Add the next `values`, of any length."""
-        limbs = _draw_checksum_limbs(self._seed)
+        limbs = draw_checksum_limbs(self._seed)
         for block_index, rows in _split_into_blocks(values, self._index):
             for shift, products in _multiply_by_digits(rows, limbs, 16):
                 self.checksum += _sum_limb_products(self._seed, block_index, products) << shift
         self.checksum %= CHECKSUM_MODULUS
         self._index += len(values)
-
-
-class ChecksumAndSketchBuilder:
-    """Computes both functions of an int16 vector with one matrix product, in 0.6 of the time.
-
-    The product is large enough for OpenBLAS to start threads, so limit those to one.
-    """
-
-    def __init__(self, checksum_seed: Seed, sketch_seed: Seed) -> None:
-        self._checksum_seed = checksum_seed
-        self._sketch_seed = sketch_seed
-        self._products: list[NDArray[np.float64]] = []  # by block
-
-    def add_values(self, values: NDArray[np.int16]) -> None:
-        """Add the next `values`. Only the last may have a length that is no multiple of a block."""
-        column_factors = _draw_all_columns(self._checksum_seed, self._sketch_seed)
-        if padding := -len(values) % BLOCK_LENGTH:
-            values = np.pad(values, (0, padding))
-        # One call for all blocks: each call hands over the GIL, which wakes another thread.
-        products = values.astype(np.float64).reshape(-1, _ROW_LENGTH) @ column_factors
-        self._products.extend(products.reshape(-1, _ROWS_PER_BLOCK, column_factors.shape[1]))
-
-    def compute_results(self) -> tuple[int, bytes]:
-        """Return the checksum and the sketch."""
-        checksum, totals = 0, np.zeros(SKETCH_VALUE_COUNT, "<i8")
-        for index, products in enumerate(np.array(self._products, np.int64)):
-            totals += (products[:, :-2] * _draw_sketch_rows(self._sketch_seed, index)).sum(axis=0)
-            checksum += _sum_limb_products(self._checksum_seed, index, products[:, -2:])
-        return checksum % CHECKSUM_MODULUS, totals.tobytes()
 
 
 def compute_sketch(seed: Seed, values: Integers, start_index: int = 0) -> bytes:
@@ -132,9 +103,9 @@ def is_sketch_close(sketch: bytes, expected: bytes, tolerance: float) -> bool:
 
 def _sum_limb_products(seed: Seed, block_index: int, products: NDArray[np.int64]) -> int:
     """Return a block's term of the checksum, from each row's `products` with the two limbs."""
-    row_factors = _draw_checksum_rows(seed, block_index)
+    row_factors = draw_checksum_rows(seed, block_index)
     low, high = (sum(map(operator.mul, row_factors, column)) for column in products.T.tolist())
-    return int(low + (high << _LIMB_BITS))
+    return int(low + (high << LIMB_BITS))
 
 
 def _draw_sketch_factors(seed: Seed, shape: tuple[int, int], *labels: object) -> NDArray[np.int64]:
@@ -148,30 +119,28 @@ def _draw_sketch_factors(seed: Seed, shape: tuple[int, int], *labels: object) ->
 
 
 @lru_cache(_CACHED_SEED_COUNT)
-def _draw_sketch_columns(seed: Seed) -> NDArray[np.float64]:
-    shape = (_ROW_LENGTH, SKETCH_VALUE_COUNT)
+def draw_sketch_columns(seed: Seed) -> NDArray[np.float64]:
+    """Return one factor per column and sketch value."""
+    shape = (ROW_LENGTH, SKETCH_VALUE_COUNT)
     return _draw_sketch_factors(seed, shape, "columns").astype(np.float64)
 
 
 @lru_cache(_CACHED_SEED_COUNT)
-def _draw_checksum_limbs(seed: Seed) -> NDArray[np.float64]:
-    limbs = draw_integers(seed, 2 * _ROW_LENGTH, 2**_LIMB_BITS, "checksum", "columns")
-    return limbs.reshape(2, _ROW_LENGTH).astype(np.float64).T
-
-
-@lru_cache(_CACHED_SEED_COUNT)
-def _draw_all_columns(checksum_seed: Seed, sketch_seed: Seed) -> NDArray[np.float64]:
-    columns = [_draw_sketch_columns(sketch_seed), _draw_checksum_limbs(checksum_seed)]
-    return np.asfortranarray(np.hstack(columns))
+def draw_checksum_limbs(seed: Seed) -> NDArray[np.float64]:
+    """Return the low and the high limb of each column's factor."""
+    limbs = draw_integers(seed, 2 * ROW_LENGTH, 2**LIMB_BITS, "checksum", "columns")
+    return limbs.reshape(2, ROW_LENGTH).astype(np.float64).T
 
 
 @lru_cache(_CACHED_BLOCK_COUNT)
-def _draw_sketch_rows(seed: Seed, block_index: int) -> NDArray[np.int64]:
+def draw_sketch_rows(seed: Seed, block_index: int) -> NDArray[np.int64]:
+    """Return one factor per row of the block and sketch value."""
     return _draw_sketch_factors(seed, (_ROWS_PER_BLOCK, SKETCH_VALUE_COUNT), "rows", block_index)
 
 
 @lru_cache(_CACHED_BLOCK_COUNT)
-def _draw_checksum_rows(seed: Seed, block_index: int) -> tuple[int, ...]:
+def draw_checksum_rows(seed: Seed, block_index: int) -> tuple[int, ...]:
+    """Return the factor of each row of the block."""
     labels = ("checksum", "rows", block_index)
     return tuple(draw_integers(seed, _ROWS_PER_BLOCK, CHECKSUM_MODULUS, *labels).tolist())
 
@@ -182,10 +151,10 @@ def _split_into_blocks(values: Integers, start_index: int) -> Iterator[tuple[int
         block_index, offset = divmod(start_index, BLOCK_LENGTH)
         block, values = values[: BLOCK_LENGTH - offset], values[BLOCK_LENGTH - offset :]
         start_index += len(block)
-        padding = (offset, -start_index % (_ROWS_PER_PRODUCT * _ROW_LENGTH))
+        padding = (offset, -start_index % (_ROWS_PER_PRODUCT * ROW_LENGTH))
         yield (
             block_index,
-            (np.pad(block, padding) if any(padding) else block).reshape(-1, _ROW_LENGTH),
+            (np.pad(block, padding) if any(padding) else block).reshape(-1, ROW_LENGTH),
         )
 
 
@@ -198,5 +167,5 @@ def _multiply_by_digits(
         digits = rows >> shift if shift else rows
         if shift < top_shift:
             digits = digits & (2**digit_bits - 1)
-        products = digits.astype(np.float64).reshape(-1, _ROWS_PER_PRODUCT, _ROW_LENGTH) @ factors
+        products = digits.astype(np.float64).reshape(-1, _ROWS_PER_PRODUCT, ROW_LENGTH) @ factors
         yield shift, products.reshape(len(rows), -1).astype(np.int64)

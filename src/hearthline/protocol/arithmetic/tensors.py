@@ -3,6 +3,7 @@
 import math
 from bisect import bisect_left
 from collections.abc import Sequence
+from functools import lru_cache
 from typing import Any
 
 import msgspec
@@ -53,18 +54,24 @@ def _get_payload(kind: str, schema: _Schema, data: Buffer) -> memoryview:
     return memoryview(data)[len(header) :]
 
 
-def _get_update_schema(spec: ModelSpec, sequence_count: int) -> _Schema:
-    return [("update", "<i2", (spec.value_count,)), ("row_gains", "<i4", (sequence_count,))]
+def _get_update_schema(value_count: int, sequence_count: int) -> _Schema:
+    return [("update", "<i2", (value_count,)), ("row_gains", "<i4", (sequence_count,))]
+
+
+@lru_cache(256)
+def _build_update_header(value_count: int, sequence_count: int) -> tuple[bytes, int]:
+    return _build_header("update", _get_update_schema(value_count, sequence_count))
 
 
 def build_update_header(spec: ModelSpec, sequence_count: int) -> tuple[bytes, int]:
     """Return the header and file size of an update trained on `sequence_count` sequences."""
-    return _build_header("update", _get_update_schema(spec, sequence_count))
+    return _build_update_header(spec.value_count, sequence_count)
 
 
 def find_update_header(spec: ModelSpec, size: int) -> bytes | None:
     """Return the header of the update file that has `size` bytes, if there is one."""
-    count = bisect_left(range(size), size, key=lambda count: build_update_header(spec, count)[1])
+    counts = range(max(0, size - 2 * spec.value_count) // 4)
+    count = bisect_left(counts, size, key=lambda count: build_update_header(spec, count)[1])
     header, actual_size = build_update_header(spec, count)
     return header if actual_size == size else None
 
@@ -73,14 +80,16 @@ def encode_update(
     spec: ModelSpec, values: NDArray[np.int16], row_gains: NDArray[np.int32]
 ) -> bytes:
     """Encode a reveal. `row_gains` has one declared gain per trained sequence."""
-    return _encode_arrays("update", _get_update_schema(spec, len(row_gains)), values, row_gains)
+    return _encode_arrays(
+        "update", _get_update_schema(spec.value_count, len(row_gains)), values, row_gains
+    )
 
 
 def decode_update(
     spec: ModelSpec, sequence_count: int, data: Buffer
 ) -> tuple[NDArray[np.int16], NDArray[np.int32]]:
     """Return views of the values and the declared row gains in `data`."""
-    payload = _get_payload("update", _get_update_schema(spec, sequence_count), data)
+    payload = _get_payload("update", _get_update_schema(spec.value_count, sequence_count), data)
     values = np.frombuffer(payload, "<i2", spec.value_count)
     return values, np.frombuffer(payload[values.nbytes :], "<i4")
 

@@ -1,0 +1,98 @@
+"""The copies of reveals that wait for each peer, and what their ages say about both nodes."""
+
+import asyncio
+import contextlib
+import time
+from collections import deque
+from collections.abc import AsyncIterator, Hashable, Iterable, Iterator
+
+from hearthline.client.failover import NodeRequest
+from hearthline.timing import POLL_INTERVAL_S
+
+_LAG_FACTOR = 2  # an overload that all nodes share moves no work
+_PEER_SAMPLE_COUNT = 4
+
+
+class Backlog:
+    """Unfinished operations in the order of their start."""
+
+    def __init__(self) -> None:
+        self._starts_s: dict[Hashable, float] = {}
+
+    def __contains__(self, key: Hashable) -> bool:
+        return key in self._starts_s
+
+    @property
+    def age_s(self) -> float:
+        """The time since the oldest operation started; 0 without any."""
+        now_s = time.monotonic()
+        return now_s - next(iter(self._starts_s.values()), now_s)
+
+    @contextlib.contextmanager
+    def track_operation(self, key: Hashable) -> Iterator[None]:
+        """Count the operation `key` until the end of the block, or until `finish_operation`."""
+        self._starts_s.setdefault(key, time.monotonic())
+        try:
+            yield
+        finally:
+            self.finish_operation(key)
+
+    def finish_operation(self, key: Hashable) -> None:
+        """Stop counting the operation `key`."""
+        self._starts_s.pop(key, None)
+
+
+class NodeBacklog(Backlog):
+    """The reveals of a node that no peer has yet."""
+
+    def __init__(self) -> None:
+        super().__init__()
+        self.peer_ages_s = deque([0.0], _PEER_SAMPLE_COUNT)  # as the latest copies returned them
+
+    @property
+    def excess_s(self) -> float:
+        """By how much the node is further behind than its peers."""
+        return self.age_s - _LAG_FACTOR * min(self.peer_ages_s)
+
+
+class PeerQueue:
+    """Sends `slot_count` copies to one peer at once. A slow peer thus delays no other's copies."""
+
+    def __init__(self, slot_count: int) -> None:
+        self.slot_count = slot_count
+        self.backlog = Backlog()  # of the copies of complete reveals, waiting or not
+        self.early_tasks: set[asyncio.Task[None]] = set()  # copies that began with their upload
+        self._slots = asyncio.Semaphore(slot_count)
+        self._waiting_requests: set[NodeRequest] = set()
+        self._progress_s = 0.0
+
+    @property
+    def admits_early_copy(self) -> bool:
+        """Whether a slot is free for a copy that its worker can stall."""
+        return not self._slots.locked() and len(self.early_tasks) < self.slot_count // 2
+
+    def is_lagging(self, others: Iterable["PeerQueue"], margin_s: float) -> bool:
+        """Return whether this peer is over `margin_s` further behind than one of `others`."""
+        ages_s = [other.backlog.age_s for other in others if other is not self]
+        return self.backlog.age_s > margin_s + _LAG_FACTOR * min(ages_s, default=0.0)
+
+    @contextlib.asynccontextmanager
+    async def acquire_slot(self, request: NodeRequest) -> AsyncIterator[None]:
+        """Wait for a slot. Meanwhile, `request` stalls only if the running copies do."""
+        self._waiting_requests.add(request)
+        try:
+            await self._slots.acquire()
+        finally:
+            self._waiting_requests.remove(request)
+        try:
+            request.record_progress()
+            yield
+        finally:
+            self._slots.release()
+
+    def record_progress(self, grace_s: float = 0.0) -> None:
+        """Note that a running copy has advanced."""
+        if (now_s := time.monotonic()) > self._progress_s + POLL_INTERVAL_S:
+            self._progress_s = now_s
+            for request in self._waiting_requests:
+                request.record_progress(grace_s)
