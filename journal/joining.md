@@ -17,9 +17,12 @@ The response is sealed for that key and signed with the pool key, which follows 
 **The log alone is not enough.** A coordinator that is down during a change, followed by a restart of all, leaves unequal lists. The recovery refuses those, and the log is unreadable until it has run.
 Supervisors therefore pass the versioned list on over their mutual TLS. An edit of `pool.toml` keeps the version, so it stays in force until the next logged change; that remains the way out without a quorum.
 
+**A wrong guess.** We assumed that running nodes learn new addresses. They did so only after a lost connection, or a change of the storage nodes. When a live pool moved from three coordinators to two others, a storage node
+was left with none, and the round stalled. The status now has the list's version, and storage nodes save the URLs.
+
 **Restores.** The operator's file can be older than a join, or edited for new machines, and nothing records which. A file whose coordinators are all in the later logged list is taken as outdated, and any other as edited.
 
 **`pool set` before the first start.** An absent data directory does not prove that a pool never ran: `--data-directory` moves it, and an operator's machine never has one. A write to the file alone would then be lost silently.
-So `init` leaves a marker, which the first coordinator deletes under the configuration's lock. It counts only for a pool on loopback.
+So `init` leaves a marker, which the first coordinator deletes before it reads the file, and which the command checks again after its write. Taking the configuration's lock instead delayed a start by the 30 s of a command that waited for it. The marker counts only for a pool on loopback.
 
-**Not done.** The first coordinators still get copies, since no log exists before all of them run. A pool with one coordinator keeps SQLite, so growing it still takes a restore. A storage node does not save the coordinators that it learns.
+**Not done.** The first coordinators still get copies, since no log exists before all of them run. A pool with one coordinator keeps SQLite, so growing it still takes a restore.

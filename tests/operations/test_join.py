@@ -1,8 +1,10 @@
 """Storage nodes and coordinators join a running pool with a token."""
 
 import asyncio
+import re
 import shlex
 import shutil
+import socket
 import subprocess
 import time
 from contextlib import ExitStack, suppress
@@ -11,6 +13,7 @@ import msgspec
 import pytest
 from msgspec.structs import replace
 from nacl.signing import SigningKey
+from yarl import URL
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.joining import COORDINATORS_PATH, JOIN_PATH
@@ -24,6 +27,7 @@ from hearthline.pool.coordinator_list import CoordinatorList
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.errors import HearthlineError, RefusedError
+from hearthline.storage.coordinator_urls import read_coordinator_urls
 from tests.support.live_pool import HEARTHLINE
 from tests.support.liveness import wait_until
 from tests.support.operations import (
@@ -121,11 +125,18 @@ def test_bad_input_is_refused_and_leaves_the_token_valid(nodes, tmp_path):
         },
         "use it with `hearthline storage`": {"role": "coordinator"},
         "NAME is other": {"expected_name": "other"},
+        "is no coordinator": {"urls": [pool.config.storage[0].url]},
         "no coordinator .* answered": {"urls": [find_free_url()], "timeout_s": 0.5},
     }
     for message, overrides in cases.items():
         with pytest.raises(HearthlineError, match=message):
             join_pool(path, invitation, **overrides)
+    blocked = invite_storage(pool, "blocked", blocked_url := find_free_url(2), "--processes=2")
+    with (
+        socket.create_server(("127.0.0.1", URL(blocked_url).port + 1)),
+        pytest.raises(HearthlineError, match="cannot listen"),
+    ):
+        join_pool(path, blocked)
     with pytest.raises(HearthlineError, match="already holds a pool secret"):
         join_pool(pool.path, invitation)
     with pytest.raises(HearthlineError, match="make it unique"):
@@ -221,7 +232,7 @@ def test_machine_needs_its_own_tls_files_before_it_uses_the_token(tmp_path):
 
 @pytest.fixture
 def machines(tmp_path):
-    """A paused pool's directory, and three coordinators that each have their own copy of it."""
+    """A paused pool's directory, the groups of three coordinators on copies, and of storage."""
     pool = create_pool(tmp_path / "pool", coordinator_count=3)
     with ExitStack() as stack:
         groups = []
@@ -229,19 +240,31 @@ def machines(tmp_path):
             path = shutil.copytree(pool.path, tmp_path / f"host{index}")
             groups.append(stack.enter_context(LocalPool(PoolDirectory(path))))
             groups[-1].start_coordinator(f"coordinator-{index}")
-        stack.enter_context(LocalPool(pool)).start_storage("storage-0")
+        groups.append(stack.enter_context(LocalPool(pool)))
+        groups[-1].start_storage("storage-0")
         wait_for_storage(pool)
         invoke_json("pool", "pause", pool.path, "--wait")
         yield pool, groups
 
 
-def invite_coordinator(pool):
+def invite_coordinator(pool, name="coordinator-3"):
     url = find_free_url(5)
-    return url, ("pool", "add-coordinator", pool.path, "coordinator-3", url, "--join-token")
+    return url, ("pool", "add-coordinator", pool.path, name, url, "--join-token")
 
 
 def list_coordinator_names(path):
     return sorted(node.name for node in read_config(path / "pool.toml").coordinators)
+
+
+def count_removed_members(groups):
+    paths = (group.get_log_path(name) for group in groups for name in group.names)
+    return len(
+        {
+            name
+            for path in paths
+            for name in re.findall(r"etcd member (unlisted:\S+)\"", path.read_text())
+        }
+    )
 
 
 def fetch_coordinator_list(pool, url):
@@ -274,6 +297,31 @@ def test_coordinator_replaces_a_dead_one_without_a_restart(machines, tmp_path, s
     assert url in invoke_json("status", url, "--timeout-s=300")["coordinators"]
 
 
+def test_storage_node_follows_to_all_new_coordinators_and_restarts(machines, tmp_path):
+    pool, groups = machines
+    shutil.copytree(groups[0].pool.path, tmp_path / "storage", ignore=lambda *_: ["nodes", "logs"])
+    with ExitStack() as stack:
+        urls = []
+        for name in ("new-0", "new-1"):
+            url, command = invite_coordinator(pool, name)
+            join_pool(tmp_path / name, invoke_json(*command))
+            groups.append(stack.enter_context(LocalPool(PoolDirectory(tmp_path / name))))
+            groups[-1].start_coordinator(name)
+            fetch_coordinator_list(pool, url)
+            urls.append(url)
+        storage_directory = pool.get_node_directory("storage-0")
+        wait_until(lambda: read_coordinator_urls(storage_directory)[3:] == urls)
+        for index in range(3):
+            invoke_json("pool", "remove-coordinator", pool.path, f"coordinator-{index}")
+            wait_until(lambda count=index + 1: count_removed_members(groups) >= count)
+        wait_until(lambda: read_coordinator_urls(storage_directory) == urls)
+        for group in groups[:4]:
+            group.close()
+        with LocalPool(PoolDirectory(tmp_path / "storage")) as machine:  # has the first pool.toml
+            machine.start_storage("storage-0", data_directory=storage_directory)
+            wait_for_storage(PoolDirectory(pool.path))
+
+
 def test_membership_survives_a_full_restart_and_a_restore(machines, tmp_path):
     (pool, groups), path = machines, tmp_path / "host3"
     expected_names = [f"coordinator-{index}" for index in range(4)]
@@ -290,7 +338,7 @@ def test_membership_survives_a_full_restart_and_a_restore(machines, tmp_path):
         assert fetch_coordinator_list(pool, url).version == 1
         wait_until(lambda: list_coordinator_names(groups[2].pool.path) == expected_names)
         call_pool(pool, lambda connection: connection.wait_for_archive())
-    for group in groups:
+    for group in groups[:3]:
         group.close()
 
     assert len(list_coordinator_names(pool.path)) == 3

@@ -71,7 +71,7 @@ def change_config(
 
     from hearthline.operations.first_start import is_never_started
     from hearthline.operations.join_tokens import update_coordinators
-    from hearthline.pool.directory import PoolDirectory
+    from hearthline.pool.directory import UNSTARTED_FILE, PoolDirectory
 
     async def run_operation(connection: "PoolClients", pool: PoolDirectory) -> ResultT:
         await update_coordinators(connection, pool)
@@ -79,7 +79,10 @@ def change_config(
 
     with lock_config(pool_path):
         if edit_unstarted_pool and asyncio.run(is_never_started(pool := PoolDirectory(pool_path))):
-            return edit_unstarted_pool(pool)
+            result = edit_unstarted_pool(pool)
+            if not (pool.path / UNSTARTED_FILE).exists():  # a coordinator has started meanwhile
+                run_as_operator(pool_path, run_operation)
+            return result
         return run_as_operator(pool_path, run_operation)
 
 

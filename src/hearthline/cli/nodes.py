@@ -25,7 +25,7 @@ if TYPE_CHECKING:
     from hearthline.protocol.entries import NodeRole
 
 ServerNameArgument = Annotated[
-    str | None, typer.Argument(metavar="[NAME]", help="The node's name; --token implies it.")
+    str | None, typer.Argument(metavar="NAME", help="The node's name; --token implies it.")
 ]
 JoinOption = Annotated[
     str | None,

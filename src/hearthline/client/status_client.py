@@ -43,6 +43,8 @@ class StatusClient:
         self._role = role or ("operator" if operator_token else None)
         self._pool: PoolInfo | None = None
         self._failure_count = 0  # of connections, at the last `refresh_pool`
+        self.logged_urls: tuple[str, ...] = ()  # of the coordinators, once the log lists them
+        self._coordinators_version = 0
         self._clock = PoolTimeEstimate()
         if pool is not None:
             self._adopt_pool(pool)
@@ -114,7 +116,7 @@ class StatusClient:
         return pool
 
     async def refresh_pool(self) -> None:
-        """Learn of new coordinators if a connection was lost: their list changes in a restart."""
+        """Learn of new coordinators if a connection was lost: a restart can change their list."""
         if (count := self._transport.count_connection_failures()) != self._failure_count:
             await self.get_pool()
             self._failure_count = count
@@ -135,6 +137,9 @@ class StatusClient:
         if status.version == after_version:
             send_ms += wait_ms  # the long poll expired before the coordinator read its clock
         self._clock.observe_clock(status.now_ms, send_ms)
+        if self._transport.streams and status.coordinators_version != self._coordinators_version:
+            self.logged_urls = (await self.get_pool()).coordinator_urls
+            self._coordinators_version = status.coordinators_version
         return self._adopt_status(status)
 
     async def wait_for_publication(self, after_version: int | None) -> tuple[Publication, Raw]:

@@ -19,6 +19,7 @@ from hearthline.coordinator.replication.roster import Roster
 from hearthline.coordinator.submissions import SubmissionHandler
 from hearthline.coordinator.tokens import TokenTable
 from hearthline.coordinator.writer import Writer
+from hearthline.pool.coordinator_list import CoordinatorList
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -68,6 +69,14 @@ class Coordinator:
         now_s, expiries_s = time.monotonic(), self.poll_expiries_s
         keys = self.replica.machine.pool.stakes
         return [key for key in keys if self.stream_counts[key] or expiries_s.get(key, 0) > now_s]
+
+    def adopt_logged_list(self) -> CoordinatorList:
+        """Offer the replica's list of coordinators to the roster, and return the later one."""
+        membership = self.replica.machine.pool.membership
+        if membership.coordinators_version <= self.roster.current.version:
+            return self.roster.current
+        self.roster.offer_list(logged := CoordinatorList.from_log(membership))
+        return logged  # also on a removed coordinator
 
     async def wait_for_storage_nodes(self) -> None:
         """Wait for a barrier, and refuse with `unavailable` until the log has the storage nodes."""

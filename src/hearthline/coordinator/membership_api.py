@@ -45,20 +45,14 @@ async def follow_coordinator_list(coordinator: Coordinator) -> None:
     pool, saved = coordinator.pool, coordinator.roster.current
     while True:
         await asyncio.sleep(POLL_INTERVAL_S)
-        if (current := _adopt_logged_list(coordinator)) is not saved:
+        coordinator.adopt_logged_list()
+        if (current := coordinator.roster.current) is not saved:
             saved = current
             try:
                 async with lock_file(pool.path / CONFIG_LOCK_FILE):
                     await asyncio.to_thread(write_coordinators, pool.config_path, current)
             except (OSError, HearthlineError) as error:  # a restart learns it from the peers
                 _logger.warning("cannot save the coordinators in %s: %s", pool.config_path, error)
-
-
-def _adopt_logged_list(coordinator: Coordinator) -> CoordinatorList:
-    roster, membership = coordinator.roster, coordinator.replica.machine.pool.membership
-    if membership.coordinators_version > roster.offered_version:
-        roster.offer_list(CoordinatorList.from_log(membership))
-    return roster.current
 
 
 async def _append_entry(coordinator: Coordinator, entry: entries.MembershipEntry) -> None:
@@ -71,9 +65,7 @@ async def _append_entry(coordinator: Coordinator, entry: entries.MembershipEntry
 async def get_coordinators(coordinator: Coordinator) -> CoordinatorList:
     """Get the current list of coordinators."""
     await coordinator.reader.wait_for_barrier()
-    current = _adopt_logged_list(coordinator)
-    logged = CoordinatorList.from_log(coordinator.replica.machine.pool.membership)
-    return logged if logged.version > current.version else current  # this one may be removed
+    return coordinator.adopt_logged_list()
 
 
 @ENDPOINTS.add_endpoint("POST", joining.COORDINATORS_PATH, CoordinatorList)

@@ -48,8 +48,8 @@ from hearthline.coordinator.snapshots import run_trimming
 from hearthline.coordinator.storage_probes import probe_silent_nodes
 from hearthline.coordinator.streams import StreamServer
 from hearthline.coordinator.task_timings import log_task_timings
-from hearthline.pool.directory import CONFIG_LOCK_FILE, UNSTARTED_FILE, PoolDirectory
-from hearthline.pool.files import lock_directory, lock_file
+from hearthline.pool.directory import UNSTARTED_FILE, PoolDirectory
+from hearthline.pool.files import lock_directory
 from hearthline.protocol.entries import AwaitValidators, SetParameters, SetStorageNodes
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.service import METRICS_REGISTRY, Priority, create_application, serve_application
@@ -76,7 +76,8 @@ async def run_coordinator(
     pool: PoolDirectory, name: str, data_directory: Path | None = None
 ) -> None:
     """Run the coordinator `name` of `pool` until cancelled."""
-    await _record_first_start(pool)
+    with suppress(OSError):  # before pool.toml is read; `pool set` checks it after its write
+        (pool.path / UNSTARTED_FILE).unlink()
     configs, tls = {config.name: config for config in pool.config.coordinators}, pool.config.tls
     if name not in configs:
         raise HearthlineError(
@@ -109,14 +110,6 @@ async def run_coordinator(
         async with serve_application(application, config.listen, tls, config.internal_listen):
             _logger.info("%s listens on %s", name, config.listen)
             await run_background_tasks(coordinator, log, peers, collector)
-
-
-async def _record_first_start(pool: PoolDirectory) -> None:
-    """From here on, `pool set` changes the log, and not only pool.toml."""
-    if (path := pool.path / UNSTARTED_FILE).exists():
-        with suppress(OSError):  # the directory may be read-only
-            async with lock_file(pool.path / CONFIG_LOCK_FILE):
-                path.unlink()
 
 
 def build_application(coordinator: Coordinator) -> web.Application:

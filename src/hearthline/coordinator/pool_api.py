@@ -92,14 +92,15 @@ async def get_pool(coordinator: Coordinator, parameters: _PoolQuery) -> dict[str
     """Get the URLs of all nodes and the genesis record, as text and as the object `genesis`."""
     await coordinator.wait_for_storage_nodes()
     pool, state = coordinator.pool, coordinator.replica.machine.pool
-    urls = pool.config.coordinator_urls
+    nodes = coordinator.adopt_logged_list().nodes
+    urls = tuple(node.url for node in nodes)
     statement = CurrentUrls(urls, parameters.nonce) if parameters.nonce else CoordinatorUrls(urls)
     info = PoolInfo(
         protocol_version=state.protocol_version,
         pool_id=pool.pool_id,
         genesis_json=pool.genesis_json.decode(),
         coordinator_urls=urls,
-        internal_urls=tuple(filter(None, (node.internal_url for node in pool.config.coordinators))),
+        internal_urls=tuple(filter(None, (node.internal_url for node in nodes))),
         urls_signature=sign_message(pool.signing_key, pool.pool_id, statement).signature,
         storage_nodes=state.storage_nodes,
         self_test=state.self_test,

@@ -1,5 +1,6 @@
 """The machine's side of a join. Every step can be repeated after an interruption."""
 
+import asyncio
 import logging
 import secrets
 from collections.abc import Sequence
@@ -10,12 +11,13 @@ from msgspec.structs import replace
 from nacl.public import SealedBox
 from nacl.signing import SigningKey
 
+from hearthline.client.accounts import fetch_optional
 from hearthline.client.authentication import fetch_authentic_pool
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.joining import JOIN_PATH, JoinFiles, JoinRequest, JoinResponse
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
-from hearthline.coordinator.replication.etcd_process import find_binary
+from hearthline.coordinator.replication.etcd_process import find_binary, get_listen_url
 from hearthline.operations.join_tokens import JoinToken
 from hearthline.pool import directory as layout
 from hearthline.pool.config import PoolConfig, convert_config, write_config
@@ -56,7 +58,11 @@ async def join_machine(
     ca_file = path / _CA_FILE if (path / _CA_FILE).exists() else None
     async with create_session(ca_file) as session:
         client = CoordinatorClient(urls, session=session, timeout_s=timeout_s)
-        if (actual_id := (await client.get_pool()).pool_id) != token.pool_id:
+        if (info := await fetch_optional(client.get_pool())) is None:
+            raise HearthlineError(
+                f"{', '.join(urls)} is no coordinator; --join needs a coordinator's URL"
+            )
+        if (actual_id := info.pool_id) != token.pool_id:
             raise HearthlineError(
                 f"{', '.join(urls)} serves pool {actual_id}, but the join token is for pool "
                 f"{token.pool_id}; check the URL and the token"
@@ -68,6 +74,7 @@ async def join_machine(
         files = await _fetch_files(client, pool, token, key, role, is_dry_run=True)
         _check_name(files.name, expected_name)
         _check_machine(path, role, _merge_config(path, files))
+        await _check_ports(files)
         if role == "storage":
             storage = StorageClient(pool.storage_nodes, session=session, timeout_s=timeout_s)
             await _download_public_files(storage, pool, path / layout.PUBLIC_DIRECTORY)
@@ -109,6 +116,28 @@ def _check_machine(path: Path, role: NodeRole, config: PoolConfig) -> None:
         check_validity_period(str(path / config.tls.certificate_file))
     if role == "coordinator":
         find_binary(config.etcd.binary)
+
+
+async def _check_ports(files: JoinFiles) -> None:
+    """Raise if this machine cannot bind an address of the node."""
+    addresses = []
+    for table in files.config.storage:
+        if table.name == files.name:
+            addresses += [process.listen for process in table.list_processes()]
+    for node in files.config.coordinators:
+        if node.name == files.name:
+            urls = (node.etcd_client_url, node.etcd_peer_url, node.supervisor_url)
+            addresses += [node.listen, node.internal_listen]
+            addresses += [get_listen_url(url).authority for url in urls if url]
+    for address in filter(None, addresses):
+        host, _, port = address.rpartition(":")
+        try:
+            server = await asyncio.get_running_loop().create_server(
+                asyncio.Protocol, host.strip("[*]"), int(port), start_serving=False
+            )
+        except OSError as error:
+            raise HearthlineError(f"{files.name} cannot listen on {address}: {error}") from error
+        server.close()
 
 
 async def _fetch_files(

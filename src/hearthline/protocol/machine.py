@@ -253,6 +253,7 @@ class StateMachine:
             mean=round_.committees.mean if round_ else None,
             gradient=round_.committees.gradient if round_ else None,
             storage_version=pool.storage_version,
+            coordinators_version=pool.membership.coordinators_version,
             down_storage_nodes=self.get_down_storage_nodes(),
             slow_storage_nodes=pool.get_slow_storage_nodes(),
             congested_storage_nodes=pool.get_congested_storage_nodes(),
@@ -341,7 +342,8 @@ class StateMachine:
     def _get_status_key(self) -> tuple[object, ...]:
         pool, round_ = self.pool, self._round
         storage_key = (self.get_down_storage_nodes(), pool.get_slow_storage_nodes())
-        key = (pool.is_paused, pool.awaits_job, pool.job_number, pool.storage_version, *storage_key)
+        versions = (pool.storage_version, pool.membership.coordinators_version)
+        key = (pool.is_paused, pool.awaits_job, pool.job_number, *versions, *storage_key)
         if round_ is None:
             return (*key, pool.protocol_version, pool.lost_rounds)
         progress = (round_.next_deadline_ms, round_.phase, round_.committees.mean, round_.recipe)

@@ -200,7 +200,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     """The latest round. Before round 1 opens, it is round 0 in phase `final`."""
 
     protocol_version: int
-    version: int  # grows when the round, phase, a deadline, mean, recipe or storage nodes change
+    version: int  # grows when the round, phase, a deadline, mean, recipe or the nodes change
     now_ms: int  # pool time: monotonic, and unrelated to any wall clock
     round_number: int
     phase: Phase
@@ -234,6 +234,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     gradient: BlobRef | None = None  # the pooled gradient of the open round, once it is summed
     audit_warning: str | None = None  # names stalled audits and their remedy
     slow_storage_nodes: tuple[str, ...] = ()  # up, but with a very slow link or disk
+    coordinators_version: int = 0  # grows when the logged list of coordinators changes
     congested_storage_nodes: tuple[str, ...] = ()  # with a slow or flooded downlink, if most are
     upload_grace_ms: int = 0  # past the deadline, for uploads that a cut may have delayed
 

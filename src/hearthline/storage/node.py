@@ -39,6 +39,7 @@ from hearthline.storage import timing
 from hearthline.storage.archive import Archiver
 from hearthline.storage.candidates import CandidateCollector
 from hearthline.storage.context import RESERVED_MODEL_COUNT, NodeContext
+from hearthline.storage.coordinator_urls import read_coordinator_urls, save_coordinator_urls
 from hearthline.storage.description import PreviewCache
 from hearthline.storage.disk_probes import DISK_PROBE_PATH
 from hearthline.storage.former_processes import merge_former_stores
@@ -417,9 +418,13 @@ async def run_storage(pool: PoolDirectory, name: str, data_directory: Path | Non
         stack.callback(store.disk.close)
         session = create_session(config.ca_file)
         await stack.enter_async_context(session)
-        urls, nodes = config.coordinator_urls, config.storage_nodes
+        urls, nodes = (
+            [*config.coordinator_urls, *read_coordinator_urls(directory)],
+            config.storage_nodes,
+        )
         coordinator = CoordinatorClient(urls, operator_token=token, session=session, role="storage")
         stack.push_async_callback(coordinator.close)
+        stack.callback(asyncio.create_task(save_coordinator_urls(coordinator, directory)).cancel)
         peers = StorageClient(nodes, session=session, timeout_s=0)
         peers.site = addresses.site
         stack.callback(peers.routes.close)

@@ -21,7 +21,7 @@ class Roster:
 
     def __init__(self, pool: PoolDirectory, own_name: str) -> None:
         self.current = CoordinatorList.from_config(pool.config)
-        self.offered_version = self.current.version  # the highest so far, adopted or not
+        self._offered_version = self.current.version  # the highest so far, adopted or not
         self._listeners: list[_Listener] = []
         self._pool = pool
         self._own_name = own_name
@@ -33,9 +33,9 @@ class Roster:
 
     def offer_list(self, offered: CoordinatorList) -> None:
         """Adopt `offered` if it is later. A removed coordinator serves on with its last list."""
-        if offered.version <= self.offered_version or len(self.current.nodes) == 1:
+        if offered.version <= self._offered_version or len(self.current.nodes) == 1:
             return
-        self.offered_version, names = offered.version, [node.name for node in offered.nodes]
+        self._offered_version, names = offered.version, [node.name for node in offered.nodes]
         if self._own_name not in names:
             _logger.warning(
                 "the pool no longer lists %s; stop it once another coordinator has logged "
