@@ -42,7 +42,7 @@ The six controls took 3.45, 3.44, 1.16, 1.85, 1.47 and 1.26 s. The first two ran
 - In four of six runs of `lost-site` and one of `silent-node-and-leader`, 7 to 20 honest keys missed round 3. They were consecutive keys, as of one generator.
   In the three runs that were examined, some key saw the opening 22.55 s after the deadline, wherever finality fell. That fits `HostedWorker._upload_across_deadline`: a late
   attacker's raw upload to a silent home has no timeout, `_send_request` gives up after 20 s, and the generator begins a round only when all its keys have ended the last.
-  This is not confirmed. Until the upload is bounded and the cases are repeated, "no key misses a round" is not shown for silent nodes.
+  A smaller pool with six such attackers among 12 keys confirmed it: three honest keys missed the next round, and none once that upload was bounded. The table was not repeated.
 - Of the last three runs of `lost-site`, only the first two violations were kept, so their pay in round 3 and their alerts are unchecked.
 - A node whose route is slow only towards workers is [not named](bugs/slow-home-is-not-named.md).
 

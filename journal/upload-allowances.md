@@ -35,3 +35,20 @@ Within those guards, a key that delays its own last byte during such a fault cou
 - That a whole window after a cut suffices. The client needs seconds to settle on one node, and six simulated uploads of 17 s ended 1 s late. The grace now includes the retry margin.
 - That clients need no change. On links of 1.5 Mbit/s, a flow stalls for seconds and falls below the node's minimum rate. Its client moved to another node, where it had no
   allowance, and a reveal that was sent 9.8 s before the deadline was lost. The node now tells the client to stay, and the client resumes after a `request_timeout`.
+- That a cut's grace needs none either. A client that did not know of it compared two nodes, kept both past the deadline, and so halved its rate: 2 of 300 simulated cuts lost reveals.
+
+## Measurements
+
+`bench` with three storage hosts in network namespaces, 12 keys, updates of 2.2 MB and windows of 20 s, on three shared cores. Each case ran once.
+
+| Fault | 302245f | With allowances |
+|---|---|---|
+| All hosts are cut from the log for 5 s, from 18 s before the deadline; nine keys are late | The deadline moves by 9.2 s | It stays, and the model arrives after 1.3 s instead of 10.1 s |
+| All downlinks at 1.5 Mbit/s for 75 s, from 19 s before it | 0 of 7 reveals that were sent by send-by count. The alerts blame the validators and a cut. | 7 of 7; the alert names the three nodes |
+| The same from 13 s before it | not run | 3 of 3 |
+| Two of the three downlinks, for 45 s | not run | 3 of 3 |
+
+No late reveal counted. Those that honest keys began in the last 2.6 s were mostly lost. The rounds ended when the links recovered, since the copies need them too. No run had a flood.
+
+In the simulator, 160 rounds with slow links at random times lost no reveal that was sent by send-by. Of 600 with early cuts, 23 lost some, each after a cut
+of about 3 s or less, which is too short to count, and with uploads that had no time to spare. No late reveal counted in any.

@@ -42,6 +42,7 @@ _REACHABLE_PEERS: dict[NodeAction | None, tuple[NodeAction | None, ...]] = {
 _COPY_MS = 300
 _PROBE_MS = 1400  # from a node's first missed heartbeat until the writer has probed its port
 _LINK_PROBE_MS = 5000  # between the probes of a link, and between their reports
+_LAST_LINK_PROBE_MS = 1000  # the same from send-by on
 
 
 class Fault(NamedTuple):
@@ -148,7 +149,9 @@ class WindowSimulation:
         max_shares = self._max_shares if is_slow else {}
         for worker in workers:
             worker.advance_transfers(max_shares)
-        reports = self._probe_links(max_shares) if self._now_ms % _LINK_PROBE_MS == 0 else []
+        is_ending = self._now_ms >= self._status.send_by_ms
+        interval_ms = _LAST_LINK_PROBE_MS if is_ending else _LINK_PROBE_MS
+        reports = self._probe_links(max_shares) if self._now_ms % interval_ms == 0 else []
         for node in self._nodes.values():
             self._run_node(node)
         return LOG not in actions and self._append_batch(reports)

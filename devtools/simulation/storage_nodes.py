@@ -173,6 +173,6 @@ class SimulatedNode:
         timeout_ms = compute_connection_timeout_ms(self._parameters)
         is_connected = 0 < self._acknowledged_ms > now_ms - timeout_ms
         remaining_ms = max(0, self.status.reveal_deadline_ms - now_ms) * bool(self._acknowledged_ms)
-        has_allowance = self.planner.allowances.is_delayed_by_link((1, key))
+        has_allowance = self.planner.allowances.has_allowance((1, key))
         is_active = bool(missing_sizes)
         return UploadState(int(offset), is_active, is_connected, remaining_ms, 0, has_allowance)

@@ -185,15 +185,19 @@ def test_slow_worker_does_not_delay_the_seal_unless_most_links_are_slow(slow_cou
 
 
 @pytest.mark.parametrize("has_client_inside", [False, True])
-@pytest.mark.parametrize("duration_ms", [5000, 11_000])
+@pytest.mark.parametrize(
+    ("node_count", "start_ms", "end_ms"),
+    [(9, 23_000, 28_000), (9, 23_000, 34_000), (5, 27_200, 34_200), (3, 24_000, 30_900)],
+)
 def test_early_cut_from_the_workers_loses_no_long_upload_and_leaves_late_ones_late(
-    duration_ms, has_client_inside
+    node_count, start_ms, end_ms, has_client_inside
 ):
     """Each upload needs 17 of the window's 20 s."""
-    faults = [Fault("cut", name, 23_000, 23_000 + duration_ms) for name in NAMES]
+    faults = [Fault("cut", name, start_ms, end_ms) for name in NAMES[:node_count]]
     leads_ms = [(9000, 19_000)] * 6 + [(9000, -1000)] * 2
     simulation_class = SimulationWithClient if has_client_inside else WindowSimulation
-    result = simulation_class(PARAMETERS, 9, faults, leads_ms, upload_ms=17_000).run_until_seal()
+    simulation = simulation_class(PARAMETERS, node_count, faults, leads_ms, upload_ms=17_000)
+    result = simulation.run_until_seal()
     assert (count_lost_reveals(result), count_late_receipts(result)) == (0, 0)
 
 

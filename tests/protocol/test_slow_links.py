@@ -23,6 +23,7 @@ from tests.support.simulation import MANY_SUMS, apply_entry, create_pool
         ("abc", "b:a c:a c:", ""),  # it has recovered
         ("abc", "a:bc b:ac c:ab", ""),  # storage_bytes_per_s is wrong
         ("abcde", "e:a a:b d:a e:ab", "ab"),  # e is not slow, although both its sources are
+        ("abc", "a:bc b:ac", ""),  # the downlinks of a and b, and not the uplink of c
         ("bcd", "b:a c:a", ""),  # it has left the pool
     ],
 )

@@ -60,7 +60,7 @@ class UploadState(msgspec.Struct, frozen=True):
     is_connected: bool  # the node's heartbeats reach the log, which does not have it as slow
     remaining_ms: int = 0  # at least, until the deadline of the open reveal window
     worker_contact_ms: int = 0  # for peers: the latest pool time with a worker and without the log
-    has_allowance: bool = False  # most storage links are congested, so it may end past the deadline
+    has_allowance: bool = False  # a fault of most storage hosts lets it end past the deadline
     backlog_ms: int = 0  # beyond that of the node's peers, while none of them has this reveal
 
 
@@ -274,9 +274,9 @@ class RevealUpload:
         transfer.is_complete = bool(
             state and state.is_connected and state.offset == len(self._data)
         )
-        if state and state.has_allowance:
-            transfer.allowance_s = time.monotonic()
-        # Congestion also stalls the transfer and fails probes, and no other node would be faster.
+        if state and state.is_active and state.offset < len(self._data):
+            transfer.allowance_s = time.monotonic() if state.has_allowance else -math.inf
+        # A move would forfeit the allowance, and congestion also stalls transfers and fails probes.
         if self._has_allowance(transfer) and (state is None or state.is_active):
             return transfer.start_s
         if state is None:

@@ -31,6 +31,7 @@ class _Progress:
     start_paused_ms: float  # `_paused_ms` at that time
     advanced_ms: float  # when `size` last grew, on the clock that pauses
     size: int = 0
+    is_advancing: bool = True
 
 
 class UploadAllowances:
@@ -52,9 +53,11 @@ class UploadAllowances:
         """Note that `size` bytes of an upload or a copy have arrived."""
         self._received_size += size
 
-    def is_delayed_by_link(self, key: UploadKey) -> bool:
+    def has_allowance(self, key: UploadKey) -> bool:
         """Return whether the upload `key` earns an allowance here, which a move would forfeit."""
-        return self._is_congested and key in self._uploads and self._is_allowed(key, self._now_ms)
+        if not (self._is_congested or self._grace_ms) or key not in self._uploads:
+            return False
+        return self._uploads[key].is_advancing and self._is_allowed(key, self._now_ms)
 
     def process_tick(
         self, tick: UploadTick, now_ms: int, deadline_ms: int, parameters: Parameters
@@ -75,9 +78,10 @@ class UploadAllowances:
         previous, self._uploads, clock_ms = self._uploads, {}, now_ms - self._paused_ms
         for key, size in tick.sizes.items():
             upload = previous.get(key)
-            if upload and size != upload.size:
-                upload.advanced_ms = clock_ms
-            if not upload or (now_ms > deadline_ms and clock_ms - upload.advanced_ms > timeout_ms):
+            if upload:
+                upload.advanced_ms = upload.advanced_ms if size == upload.size else clock_ms
+                upload.is_advancing = clock_ms - upload.advanced_ms <= timeout_ms
+            if not upload or (now_ms > deadline_ms and not upload.is_advancing):
                 upload = _Progress(now_ms, self._paused_ms, clock_ms)
             upload.size, self._uploads[key] = size, upload
 

@@ -410,7 +410,7 @@ class RevealReceiver:
             self._heartbeats.is_connected and not self._context.is_slow,
             remaining_ms,
             self._heartbeats.planner.worker_contact_ms,
-            self._heartbeats.planner.allowances.is_delayed_by_link(key),
+            self._heartbeats.planner.allowances.has_allowance(key),
             self._backlog_ms if reveal and reveal.copies in self._replicator.backlog else 0,
         )
 

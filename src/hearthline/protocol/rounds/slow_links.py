@@ -59,6 +59,10 @@ class SlowLinks(msgspec.Struct):
         counts = Counter(source for names in sources.values() for source in names)
         senders = {name for name, count in counts.items() if count >= SOURCE_COUNT}
         receivers = {name for name in sources if len(sources[name] - senders) >= SOURCE_COUNT}
+        # A node whose probes all lag is no witness against a source, unless all of them are slow.
+        doubtful = {name for name in sources if len(sources[name]) >= SOURCE_COUNT}
+        doubtful = {name for name in doubtful if not sources[name] <= senders}
+        senders &= {source for name in sources.keys() - doubtful for source in sources[name]}
         slow_names = senders | receivers | {entry.node for entry in reports if entry.has_slow_disk}
         slow_names &= {node.name for node in nodes}
         is_avoidable = _is_minority(nodes, slow_names) and not self.get_congested_nodes(
