@@ -26,6 +26,7 @@ from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
 from hearthline.protocol.records import Phase, Stake, Status
+from hearthline.protocol.stakes import count_staked_validators
 from hearthline.timing import REQUEST_TIMEOUT_S
 
 
@@ -105,9 +106,7 @@ async def register_validator(
     coordinator = connection.coordinator
     parameters, stakes = await coordinator.get_parameters(), await coordinator.get_stakes()
     amount, previous = amount or parameters.minimum_stake, stakes.get(key)
-    validator_count = sum(
-        (stake.unconfirmed or stake).release_round is None for stake in stakes.values()
-    )
+    validator_count = count_staked_validators(stakes.values())
     if previous is None:
         check_quorum_for_newcomer(parameters, validator_count)
         validator_count += 1

@@ -41,6 +41,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, Job
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import JobProgress
+from hearthline.protocol.stakes import count_staked_validators
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.timing import REQUEST_TIMEOUT_S
 
@@ -146,11 +147,10 @@ async def _fetch_view(connection: PoolClients) -> _PoolView:
     coordinator = connection.coordinator
     if connection.info.protocol_version != PROTOCOL_VERSION:
         raise HearthlineError("the pool has an earlier protocol; run `hearthline pool upgrade`")
-    stakes = (item.unconfirmed or item for item in (await coordinator.get_stakes()).values())
     return _PoolView(
         await coordinator.list_job_progress(),
         await coordinator.get_parameters(),
-        sum(stake.release_round is None for stake in stakes),
+        count_staked_validators((await coordinator.get_stakes()).values()),
         await coordinator.count_lost_batches() > 0,
     )
 

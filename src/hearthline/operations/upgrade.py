@@ -49,6 +49,7 @@ from hearthline.protocol.genesis import Configuration, ModelSpec, count_training
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, Stake, Status
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST, MAX_GRADIENT_BATCH_COUNT
+from hearthline.protocol.stakes import count_staked_validators
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 _SAMPLE_TOKEN_COUNT = 2**21
@@ -150,20 +151,15 @@ def list_upgrade_warnings(
     spec: ModelSpec, parameters: Parameters, stakes: Iterable[Stake]
 ) -> list[str]:
     """Return the settings of an upgraded pool that certification makes unsuitable."""
-    warnings = list_replay_warnings(spec, parameters, _count_validators(parameters, stakes))
+    warnings = list_replay_warnings(
+        spec, parameters, count_staked_validators(stakes, parameters.minimum_stake)
+    )
     if (budget := parameters.scoring.evaluation_budget) > MAX_SCORING_EVALUATION_COUNT:
         warnings.append(
             f"scoring.evaluation_budget ({budget}) now limits only the keys that are not vetted; "
             f"once most workers are vetted, {Parameters().scoring.evaluation_budget} is enough"
         )
     return [f"Warning: {warning}." for warning in warnings]
-
-
-def _count_validators(parameters: Parameters, stakes: Iterable[Stake]) -> int:
-    stakes = (stake.unconfirmed or stake for stake in stakes)
-    return sum(
-        stake.release_round is None and stake.amount >= parameters.minimum_stake for stake in stakes
-    )
 
 
 async def _upgrade_later_version(
@@ -201,7 +197,7 @@ async def _upgrade_version_1(
     max_shard_size = compute_default_shard_limit(
         pool.genesis.model,
         parameters,
-        _count_validators(parameters, stakes.values()),
+        count_staked_validators(stakes.values(), parameters.minimum_stake),
         fixed_names=["replays_per_validator"],
     )
     configuration = await _calibrate_current_model(
@@ -244,7 +240,7 @@ def _fit_parameters(
     batch_count = status.remaining_round_count * (parameters.scoring.gradient_batch_count + 1)
     batches_per_round = batch_count // FORECAST_ROUND_COUNT
     parameters = fit_gradient_batch_count(parameters, batches_per_round, report_line)
-    validator_count = _count_validators(parameters, stakes)
+    validator_count = count_staked_validators(stakes, parameters.minimum_stake)
     if validator_count < _GENERATED_VALIDATOR_COUNT:  # a pool that has shrunk must wait for more
         return parameters
     return fit_quorum_size(parameters, validator_count, report_line)

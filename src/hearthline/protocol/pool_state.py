@@ -32,6 +32,7 @@ from hearthline.protocol.rounds.slow_links import SlowLinks
 from hearthline.protocol.rounds.storage_health import StorageHealth
 from hearthline.protocol.scoring.decisions import FallbackReason
 from hearthline.protocol.scoring.measurements import Measurement, Reference
+from hearthline.protocol.stakes import check_deposit
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
 from hearthline.protocol.training.stopping import TrainingProgress
 from hearthline.protocol.version import PROTOCOL_VERSION
@@ -452,21 +453,8 @@ class PoolState(msgspec.Struct, kw_only=True):
             message = f"deposit ID {entry.deposit_id!r} is already recorded for {owner}"
             return Refusal(ErrorCode.MALFORMED, f"{message}; a new deposit needs a new ID")
         stake = self.stakes.get(entry.key, Stake(0, 0))
-        if stake.unconfirmed:
-            message = f"the stake of key {entry.key} needs `hearthline pool confirm-stakes` first"
-            return Refusal(ErrorCode.UNAUTHORIZED, message)
-        if stake.is_ejected:
-            return Refusal(ErrorCode.UNAUTHORIZED, f"key {entry.key} was ejected; use a new key")
-        if stake.release_round is not None:
-            # The ledger does not record withdrawals, so `stake.amount` may have been refunded.
-            message = f"the stake of key {entry.key} is free from round {stake.release_round}"
-            return Refusal(ErrorCode.UNAUTHORIZED, f"{message}; use a new key")
-        if stake.amount + entry.amount < self.parameters.minimum_stake:
-            return Refusal(
-                ErrorCode.STAKE_TOO_LOW,
-                f"a stake of {stake.amount + entry.amount} is below the minimum of "
-                f"{self.parameters.minimum_stake} (minimum_stake); nothing was recorded",
-            )
+        if refusal := check_deposit(stake, entry, self.parameters.minimum_stake):
+            return refusal
         self.deposit_ids.append(entry.deposit_id)
         self.deposit_keys[entry.deposit_id] = entry.key
         if self._is_active(stake):

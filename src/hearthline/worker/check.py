@@ -21,6 +21,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, count_paid_updates
 from hearthline.protocol.scoring.measurements import MIN_SEQUENCE_COUNT
 from hearthline.protocol.scoring.rewards import PARTIAL_SHARD_PERCENT, compute_reward_pools
+from hearthline.protocol.stakes import count_staked_validators
 from hearthline.protocol.training.procedure import ScheduleState
 from hearthline.protocol.training.schedule import compute_procedure
 from hearthline.worker.connection import connect_pool
@@ -113,7 +114,7 @@ async def assess_machine(
             full_reward=estimate_full_reward(parameters, headers),
             vesting_round_count=estimate_vesting_rounds(
                 parameters,
-                sum(stake.release_round is None for stake in stakes),
+                count_staked_validators(stakes, parameters.minimum_stake),
                 1 + max((item.commit_count for item in headers), default=status.commit_count),
             ),
         )
