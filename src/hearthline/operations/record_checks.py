@@ -22,7 +22,7 @@ from hearthline.operations.transfer_checks import (
 )
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.committees.penalties import check_penalties
-from hearthline.protocol.crypto import Digest, hash_tagged, is_signature_valid
+from hearthline.protocol.crypto import Digest, check_signatures, hash_tagged
 from hearthline.protocol.genesis import Genesis, Job, ModelSpec, compute_pool_id, decode_genesis
 from hearthline.protocol.ledger.refunds import RefundInputs
 from hearthline.protocol.messages import HeaderStatement, compute_commitment
@@ -303,7 +303,10 @@ def _check_excess_limits(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
 
 
 def _check_updates(pool_id: Digest, record: RoundRecord) -> Iterator[str]:
+    are_signed = check_signatures(pool_id, [update.commit for update in record.body.updates])
     for index, update in enumerate(record.body.updates):
+        if not are_signed[index]:
+            yield f"update {index}: the commit's signature is invalid"
         for problem in (
             *_check_submission(pool_id, record, update),
             *_check_credit(record, update),
@@ -313,8 +316,6 @@ def _check_updates(pool_id: Digest, record: RoundRecord) -> Iterator[str]:
 
 def _check_submission(pool_id: Digest, record: RoundRecord, update: UpdateResult) -> Iterator[str]:
     commit, opening = update.commit, record.body.opening
-    if not is_signature_valid(pool_id, commit):
-        yield "the commit's signature is invalid"
     yield from compare_values("the commit's round", commit.body.round_number, opening.round_number)
     if update.reveal is None:
         return
@@ -347,7 +348,8 @@ def _check_credit(record: RoundRecord, update: UpdateResult) -> Iterator[str]:
             excess_limits=record.header.excess_limits,
         )
     for name, value in msgspec.structs.asdict(expected).items():
-        yield from compare_values(name, getattr(update, name), value)
+        if getattr(update, name) != value:
+            yield from compare_values(name, getattr(update, name), value)
 
 
 def _check_rewards(record: RoundRecord) -> Iterator[str]:

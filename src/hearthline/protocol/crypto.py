@@ -1,7 +1,9 @@
 """Hashes, seeds and signatures. Keys, digests and signatures are lowercase hex strings."""
 
 import hmac
-from typing import Annotated, ClassVar, Generic, TypeVar
+from collections.abc import Sequence
+from concurrent.futures import ThreadPoolExecutor
+from typing import Annotated, Any, ClassVar, Generic, TypeVar
 
 import msgspec
 from blake3 import blake3
@@ -9,6 +11,8 @@ from nacl.exceptions import CryptoError
 from nacl.signing import SigningKey, VerifyKey
 
 _MAX_ROUNDS_PER_JOB = 2**40
+_SIGNATURES_PER_TASK = 500
+_SIGNATURE_THREAD_COUNT = 4  # more would wait for the GIL
 
 Digest = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{64}$", max_length=64)]
 PublicKey = Digest
@@ -93,3 +97,15 @@ def is_signature_valid(pool_id: Digest, message: Signed[BodyT]) -> bool:
     except CryptoError:
         return False
     return True
+
+
+def check_signatures(pool_id: Digest, messages: Sequence[Signed[Any]]) -> list[bool]:
+    """Return `is_signature_valid` of each of `messages`, computed on several threads."""
+
+    def check_slice(start: int) -> list[bool]:
+        items = messages[start : start + _SIGNATURES_PER_TASK]
+        return [is_signature_valid(pool_id, message) for message in items]
+
+    with ThreadPoolExecutor(_SIGNATURE_THREAD_COUNT) as executor:
+        results = executor.map(check_slice, range(0, len(messages), _SIGNATURES_PER_TASK))
+        return [is_valid for result in results for is_valid in result]

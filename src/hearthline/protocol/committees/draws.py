@@ -30,7 +30,8 @@ def compute_committee_count(parameters: Parameters, validator_count: int) -> int
 
 def iterate_rotation(order: list[int], offset: int) -> Iterator[int]:
     """Yield all of `order`, cyclically from `offset`."""
-    return (order[(offset + index) % len(order)] for index in range(len(order)))
+    start = offset % max(1, len(order))
+    return iter(order[start:] + order[:start])
 
 
 class BalancedDraw:

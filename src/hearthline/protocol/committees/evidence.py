@@ -18,7 +18,7 @@ from hearthline.protocol.committees.records import (
 )
 from hearthline.protocol.committees.sample_checks import SampleChecker
 from hearthline.protocol.committees.score_checks import ScoreChecker
-from hearthline.protocol.crypto import Digest, PublicKey, Signed, is_signature_valid
+from hearthline.protocol.crypto import Digest, PublicKey, check_signatures
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundRecord
 
@@ -96,16 +96,13 @@ class _TotalsChecker(AnswerChecker):
         require_evidence(is_current, "a sum belongs to another round")
         pay_units: Counter[PublicKey] = Counter()
         seen = set()
-        for answer, units in iterate_paid_answers(
-            self._spec, self._opening, self._rules, self._evidence
-        ):
+        answers = list(iterate_paid_answers(self._spec, self._opening, self._rules, self._evidence))
+        results = check_signatures(pool_id, [answer for answer, _ in answers])
+        for (answer, units), is_signed in zip(answers, results, strict=True):
             identity = (answer.key, answer.body.round_number, answer.body.task_id)
             name = f"the answer of {answer.key} to task {answer.body.task_id}"
             require_evidence(identity not in seen, f"{name} is counted twice")
-            message = Signed(answer.body, answer.key, answer.signature)
-            require_evidence(
-                is_signature_valid(pool_id, message), f"{name} has an invalid signature"
-            )
+            require_evidence(is_signed, f"{name} has an invalid signature")
             seen.add(identity)
             pay_units[answer.key] += units
         for result in self._body.validators:

@@ -1,7 +1,7 @@
 """Checks a final round's measurements against the signed answers of its committees."""
 
 import itertools
-from collections.abc import Collection, Iterator, Mapping, Sequence
+from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 
 import numpy as np
 
@@ -15,6 +15,7 @@ from hearthline.protocol.committees.answer_checks import (
 )
 from hearthline.protocol.committees.context import RevealedUpdate, build_update_event
 from hearthline.protocol.committees.divergence_votes import list_dissenters, list_outvoted
+from hearthline.protocol.committees.input_digests import compute_updates_digest
 from hearthline.protocol.committees.leaves import DIVERGENCE_COLUMN, MEASUREMENT_WIDTH
 from hearthline.protocol.committees.lock import compute_quorum, decide_lock
 from hearthline.protocol.committees.pay import SignedAnswer
@@ -96,12 +97,21 @@ class ScoreChecker(AnswerChecker):
             updates.append(RevealedUpdate(index, shard, blob, 0, b"", preview, result.is_screened))
         return updates
 
-    def _compute_input_digest(
-        self, task_type: type[UpdateTask], updates: list[RevealedUpdate], checker: int | None
-    ) -> Digest:
-        events = [build_update_event(self._draws, update, checker) for update in updates]
+    def _bind_input_digest(
+        self, task_type: type[UpdateTask], updates: list[RevealedUpdate]
+    ) -> Callable[[int | None], Digest]:
+        """Return the function from a checker to the input digest with its seeds."""
+        draws, screened = self._draws, [update for update in updates if update.is_screened]
+        digest = compute_updates_digest(build_update_event(draws, item, None) for item in updates)
         gradient, batch = self._evidence.gradient, self._body.score_batches[0]
-        return self._input_digests.compute_update_input_digest(task_type, gradient, batch, events)
+
+        def compute_input_digest(checker: int | None) -> Digest:
+            events = [build_update_event(draws, update, checker) for update in screened]
+            return self._input_digests.compute_update_input_digest(
+                task_type, gradient, batch, events, digest
+            )
+
+        return compute_input_digest
 
     def _list_committee(self, task: LeafEvidence) -> list[int]:
         indexes = {self._draws.committee_indexes[index] for index in task.update_indexes}
@@ -125,8 +135,8 @@ class ScoreChecker(AnswerChecker):
         is_row = dispute.checker is not None
         updates = self._list_updates(dispute.update_indexes)
         require_evidence(len(updates) == 1, "it has several updates")
-        input_digest = self._compute_input_digest(
-            RowTask if is_row else MeasureTask, updates, dispute.checker
+        input_digest = self._bind_input_digest(RowTask if is_row else MeasureTask, updates)(
+            dispute.checker
         )
         shape = (1, ROW_CHECK_WIDTH if is_row else MEASUREMENT_WIDTH)
         order = self._draws.iterate_dispute_voters(index)
@@ -151,7 +161,7 @@ class ScoreChecker(AnswerChecker):
         scorers = self._body.updates[indexes[0]].scorers
         if checker is None or checker not in scorers:
             raise InvalidEvidenceError(f"its checker, {checker}, is not a scorer")
-        input_digest = self._compute_input_digest(RowTask, updates, checker)
+        input_digest = self._bind_input_digest(RowTask, updates)(checker)
         drawn, shape = set(scorers) - {checker}, (len(indexes), ROW_CHECK_WIDTH)
         reports = self._decode_reports(repeat.answers, drawn, lambda _: input_digest, shape)
         for row_index, index in enumerate(indexes):
@@ -229,7 +239,7 @@ class ScoreChecker(AnswerChecker):
         reports = self._decode_reports(
             leaf.answers,
             drawn,
-            lambda signer: self._compute_input_digest(ScoreTask, updates, signer),
+            self._bind_input_digest(ScoreTask, updates),
             (len(indexes), MEASUREMENT_WIDTH + ROW_CHECK_WIDTH),
         )
         require_evidence(reports, "no validator signed")
@@ -250,9 +260,9 @@ class ScoreChecker(AnswerChecker):
         for row_index, index in enumerate(indexes):
             result, name = self._body.updates[index], f"update {index}"
             expected = Measurement._make(overrides.get(row_index, medians[row_index]))
-            accusers = self._list_failed_checkers(checks, row_index)
+            accusers = self._list_failed_checkers(checks if result.is_screened else {}, row_index)
             if not result.is_screened:
-                expected, accusers = expected._replace(divergence=0), set()
+                expected = expected._replace(divergence=0)
             elif self._rules.is_training_open:
                 column = measurements[:, row_index, DIVERGENCE_COLUMN].tolist()
                 divergences = dict(zip(scorers, column, strict=True))
