@@ -15,6 +15,7 @@ from pathlib import Path
 import msgspec
 
 from benchmarks import simulate_rounds
+from hearthline.operations.record_checks import LedgerHistory, StoredRecord, find_stored_problems
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.entries import Batch
 from hearthline.protocol.machine import StateMachine
@@ -46,11 +47,11 @@ class Replay:
     """Applies a log as its writer does, and adds up CPU seconds by (step, phase)."""
 
     def __init__(self, path):
-        genesis_json, secret, self.batches, self.timeline_ms = pickle.loads(path.read_bytes())
-        self.machine = StateMachine(genesis_json, secret)
+        self.genesis_json, secret, self.batches, self.timeline_ms = pickle.loads(path.read_bytes())
+        self.machine = StateMachine(self.genesis_json, secret)
         self.seconds, self.counts, self.sizes = Counter(), Counter(), Counter()
         self.seconds_by_time = Counter()
-        self.record = self.checkpoint = None
+        self.records, self.checkpoint = [], None
         self._phase = None
 
     def run_step(self, name, function, *arguments):
@@ -70,7 +71,8 @@ class Replay:
                 self._phase = get_phase(machine.time_ms, self.timeline_ms)
             batch = self.run_step("decode", decoder.decode, data)
             name = "final batch" if data is self.batches[-1] else "apply"
-            self.record = self.run_step(name, machine.apply_batch, batch).record
+            if record := self.run_step(name, machine.apply_batch, batch).record:
+                self.records.append(record)
             if self._phase is None:
                 continue
             status = self.run_step("status", machine.get_status)
@@ -113,7 +115,7 @@ def print_costs(replay):
         print_row(f"  {name}", [name], f"  {count} ({late_count} late) of {size // count} B")
     burst_s = max(replay.seconds_by_time[second] for second in range(-BURST_MS // 1000, 0))
     print(f"busiest second of the burst: {burst_s:.2f} s")
-    record = replay.record
+    record = replay.records[-1]
     body = msgspec.json.encode(record.body)
     print(
         f"{record.header.reveal_count} reveals; log {replay.sizes.total() / 1e6:.1f} MB; record "
@@ -123,10 +125,26 @@ def print_costs(replay):
     print(f"digest of the state and the record: {compute_digest(replay.checkpoint)}")
 
 
+def time_verification(replay):
+    """Print the time of the checks of `verify --records-only` that need no request."""
+    previous, ledger = None, LedgerHistory()
+    for data in map(msgspec.json.encode, replay.records):
+        start_s, start_cpu_s = time.monotonic(), time.process_time()
+        stored = StoredRecord(data)
+        problems = [*find_stored_problems(replay.genesis_json, stored, previous)]
+        problems += ledger.add_round(stored)
+        previous = stored
+        print(
+            f"verify: {time.monotonic() - start_s:.1f} s, {time.process_time() - start_cpu_s:.1f} "
+            f"CPU s, {len(problems)} problems"
+        )
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("log", type=Path)
     parser.add_argument("--record", action="store_true", help="takes simulate_rounds' options")
+    parser.add_argument("--verify", action="store_true", help="also check the records")
     arguments, simulation_arguments = parser.parse_known_args()
     gc.disable()  # as in a coordinator during a round
     if arguments.record:
@@ -136,6 +154,8 @@ def main():
         replay.time_entries()
         replay.apply_batches()
         print_costs(replay)
+        if arguments.verify:
+            time_verification(replay)
 
 
 if __name__ == "__main__":

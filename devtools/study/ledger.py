@@ -98,7 +98,7 @@ class StudyLedger(msgspec.Struct):
         self.established.add_round(body, header)
         accusers = (key for audit in audits for key in audit.false_accusers)
         self.fallback.finish_round(has_reveals=bool(updates), false_accusers=accusers)
-        vesting.expire_claims(opening, self.established.list_proven_keys())
+        vesting.expire_claims(opening, self.established.is_proven)
         if any(not item.is_passed and item.target.shard.worker in disputed_keys for item in audits):
             self.fallback.start_fallback(opening.parameters, FallbackReason.FAILED_AUDIT)
         return body

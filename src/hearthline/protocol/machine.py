@@ -161,7 +161,9 @@ class StateMachine:
         """
         round_, version = self._round, self.status_version
         attempt = round_.committees.attempt if round_ else None
-        if round_ and attempt and attempt.are_scores_settled and version != self._prepared_version:
+        if not (round_ and attempt and attempt.is_scored) or version == self._prepared_version:
+            return
+        if attempt.are_scores_settled or attempt.step_losses:  # the latter leaves nothing to delay
             for _ in self._finality_cache.prepare_workers(round_):
                 yield  # with `yield from`, closing this iterator would close the cache's too
             if round_ is self._round and round_.committees.mean is not None:

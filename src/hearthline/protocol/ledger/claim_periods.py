@@ -70,7 +70,9 @@ class ClaimPeriod(msgspec.Struct):
         for (tier, key, new), draw in zip(round_.shares, draws, strict=True):
             self.full_amounts[tier] += new.full_amount
             if (share := self.shares[tier].get(key)) is None:
-                share = self.shares[tier][key] = Share(0, 0, 0, None)
+                sample = new.sample if new.shortfall else None
+                self.shares[tier][key] = Share(new.full_amount, new.amount, new.shortfall, sample)
+                continue
             share.full_amount += new.full_amount
             share.amount += new.amount
             share.shortfall += new.shortfall

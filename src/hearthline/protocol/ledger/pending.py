@@ -11,6 +11,7 @@ from hearthline.protocol.ledger.tranches import Tranche
 
 # KEY for a key's shared account, and KEY/ROUND for a separate one. A claim's ends in /deferred.
 AccountId = str
+CLAIM_SUFFIX = "/deferred"
 
 
 class PendingAccount(msgspec.Struct, array_like=True, gc=False):
@@ -68,24 +69,25 @@ def build_separate_id(target: AuditTarget) -> AccountId:
 
 def build_claim_id(account_id: AccountId) -> AccountId:
     """Return the ID of the claim that corresponds to the shared or separate `account_id`."""
-    return f"{account_id}/deferred"
+    return account_id + CLAIM_SUFFIX
 
 
 class AccountIndex:
-    """Finds a key's accounts among those that exist now. Only the shared ones have its name."""
+    """Finds a key's accounts among those that exist now. `suffix` ends each of their IDs."""
 
-    def __init__(self, accounts: Mapping[AccountId, PendingAccount]) -> None:
-        self._accounts = accounts
-        self._other_ids: dict[PublicKey, list[AccountId]] = {}
-        for account_id in [item for item in accounts if "/" in item]:
-            self._other_ids.setdefault(get_key(account_id), []).append(account_id)
+    def __init__(self, accounts: Mapping[AccountId, PendingAccount], suffix: str = "") -> None:
+        self._accounts, self._suffix = accounts, suffix
+        self._separate_ids: dict[PublicKey, list[AccountId]] = {}
+        for account_id in [item for item in accounts if "/" in item.removesuffix(suffix)]:
+            self._separate_ids.setdefault(get_key(account_id), []).append(account_id)
 
     def __contains__(self, key: PublicKey) -> bool:
-        return key in self._accounts or key in self._other_ids
+        return key + self._suffix in self._accounts or key in self._separate_ids
 
     def list_ids(self, key: PublicKey) -> list[AccountId]:
         """Return the IDs of the accounts of `key`."""
-        return [key] * (key in self._accounts) + self._other_ids.get(key, [])
+        shared_id = key + self._suffix
+        return [shared_id] * (shared_id in self._accounts) + self._separate_ids.get(key, [])
 
     def awaits_audit(self, key: PublicKey, last_round: int, max_stall_count: float = inf) -> bool:
         """Return whether `key` has an unaudited amount from `last_round` or an earlier one."""

@@ -13,7 +13,7 @@ draws from a claim in the same way, and a pass releases it.
 """
 
 from collections import Counter
-from collections.abc import Iterator, Mapping, Sequence, Set
+from collections.abc import Callable, Iterator, Mapping, Sequence, Set
 from functools import partial
 
 import msgspec
@@ -30,6 +30,7 @@ from hearthline.protocol.committees.records import (
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.ledger.claim_periods import RoundShares
 from hearthline.protocol.ledger.pending import (
+    CLAIM_SUFFIX,
     AccountId,
     AccountIndex,
     PendingAccount,
@@ -213,7 +214,7 @@ class VestingLedger(msgspec.Struct):
                     amount = self._vest_audited(account_id, round_number)
                     transfers.append(_build_vesting(target, amount))
         if self.failed_keys or failed_keys:
-            accounts, claims = AccountIndex(self.accounts), AccountIndex(self.claims)
+            accounts, claims = AccountIndex(self.accounts), AccountIndex(self.claims, CLAIM_SUFFIX)
             keys = {key for key in self.failed_keys if key in accounts or key in claims}
             keys.difference_update(audit.target.shard.worker for audit in audits)
             self.failed_keys = sorted(keys | failed_keys)
@@ -242,7 +243,7 @@ class VestingLedger(msgspec.Struct):
         return transfers
 
     def expire_claims(
-        self, opening: RoundOpening, proven_keys: Set[PublicKey]
+        self, opening: RoundOpening, is_proven: Callable[[PublicKey], bool]
     ) -> dict[PublicKey, bool]:
         """Drop the claims that will get no audit. Return, by key, whether one was disputed.
 
@@ -251,18 +252,20 @@ class VestingLedger(msgspec.Struct):
         """
         if not self.claims:
             return {}
-        parameters, kept_keys = opening.parameters, {*proven_keys, *map(get_key, self.accounts)}
+        parameters, accounts = opening.parameters, AccountIndex(self.accounts)
         oldest_round = opening.round_number - parameters.slot_retention_rounds
         expired: dict[PublicKey, bool] = {}
         for claim_id, claim in sorted(self.claims.items(), key=lambda item: not item[1].is_suspect):
-            key = get_key(claim_id)
             if claim.in_audit:
                 if claim.audit_target.round_number <= parameters.last_waived_round:
+                    key = get_key(claim_id)
                     expired[key] = expired.get(key, False) or claim.dispute is not None
                     self._close_claim_audit(claim_id)
-            elif not (claim.dispute or key in kept_keys):
-                is_old = claim.is_suspect and claim.next_tranche.first_round < oldest_round
-                if is_old or len(self.claims) > MAX_CLAIM_COUNT:
+                continue
+            is_old = claim.is_suspect and claim.next_tranche.first_round < oldest_round
+            if (is_old or len(self.claims) > MAX_CLAIM_COUNT) and not claim.dispute:
+                key = get_key(claim_id)
+                if not (key in accounts or is_proven(key)):
                     self.deferred_amount -= self.claims.pop(claim_id).amount
                     expired.setdefault(key, False)
         return expired
@@ -290,7 +293,7 @@ class VestingLedger(msgspec.Struct):
         """Return the inputs of the refunds that are due, within `remaining_budget` if any."""
         if not (self.refunds.periods or self.refunds.claim_periods):
             return RefundInputs()
-        has_claim = AccountIndex(self.claims).awaits_audit
+        has_claim = AccountIndex(self.claims, CLAIM_SUFFIX).awaits_audit
         awaits_audit = partial(AccountIndex(self.accounts).awaits_audit, max_stall_count=1)
         return self.refunds.build_inputs(has_claim, awaits_audit, remaining_budget)
 
@@ -368,7 +371,7 @@ class VestingLedger(msgspec.Struct):
         """Remove every account and claim of `keys`, and return each key's pending amount."""
         amounts: Counter[PublicKey] = Counter()
         if keys:
-            accounts, claims = AccountIndex(self.accounts), AccountIndex(self.claims)
+            accounts, claims = AccountIndex(self.accounts), AccountIndex(self.claims, CLAIM_SUFFIX)
             for key in keys:
                 self.deferred_amount -= sum(self.claims.pop(i).amount for i in claims.list_ids(key))
                 amounts[key] = sum(self.accounts.pop(i).amount for i in accounts.list_ids(key))

@@ -66,6 +66,10 @@ class EstablishedWorkers(msgspec.Struct):
             return Standing.UNDELIVERED
         return Standing.LATE if is_late else Standing.ELIGIBLE
 
+    def is_proven(self, key: PublicKey) -> bool:
+        """Return whether `key` is vetted or has vested pay."""
+        return key in self.standings and self.standings[key].is_proven
+
     def list_proven_keys(self) -> set[PublicKey]:
         """Return the keys that are vetted or have vested pay."""
         return {key for key, item in self.standings.items() if item.is_vetted or item.has_vested}

@@ -269,7 +269,10 @@ def _settle_round(
     transfers = _settle_awards(pool, round_, results, workers, sample_seed)
     refund_inputs, expired = RefundInputs(), {}
     if round_.abandon_reason is None:
-        expired = pool.vesting.expire_claims(opening, _list_proven_keys(pool, transfers))
+        audited_keys = {transfer.key for transfer in transfers}
+        expired = pool.vesting.expire_claims(
+            opening, lambda key: key in audited_keys or pool.established.is_proven(key)
+        )
         pool.vesting.refunds.update_shares(transfers, expired)
         remaining_budget = pool.progress.compute_unspent_budget(opening.parameters)
         refund_inputs = pool.vesting.build_refund_inputs(remaining_budget)
@@ -297,13 +300,6 @@ def _settle_round(
         ),
     )
     return body, any(expired.values())
-
-
-def _list_proven_keys(pool: PoolState, transfers: Iterable[Transfer]) -> set[PublicKey]:
-    """Return the keys whose claims do not expire with the round of `transfers`."""
-    if not pool.vesting.claims:
-        return set()
-    return pool.established.list_proven_keys().union(item.key for item in transfers)
 
 
 def _settle_validator(
