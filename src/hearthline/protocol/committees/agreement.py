@@ -13,7 +13,7 @@ from hearthline.protocol.committees.disputes import Conflict, Disputes
 from hearthline.protocol.committees.entries import ReportEntry, SumEntry
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.committees.lock import Lock, compute_quorum, decide_lock
-from hearthline.protocol.committees.messages import Report, SumClaim, are_rows_valid, decode_rows
+from hearthline.protocol.committees.messages import Report, SumClaim, are_rows_valid, view_rows
 from hearthline.protocol.committees.records import Answers
 from hearthline.protocol.committees.registry import OpenTask
 from hearthline.protocol.committees.votes import Row, VoteResult, build_comparator
@@ -25,7 +25,7 @@ Rows = NDArray[np.int64]
 
 def compute_medians(reports: Iterable[Rows]) -> Rows:
     """Return the lower median of each value of `reports`."""
-    values = np.array(list(reports))
+    values = np.array(list(reports), np.int64)
     values.sort(axis=0)
     medians: Rows = values[(len(values) - 1) // 2]
     return medians
@@ -55,7 +55,7 @@ class Agreement(OpenTask):
         self.members = context.draws.committees[committee_index]
         self.progress = progress
         self.updates: list[RevealedUpdate] = []
-        self.reports: dict[int, Rows] = {}
+        self.reports: dict[int, Rows] = {}  # from `view_rows`, so arithmetic could overflow
         self.due_ms: dict[int, int] = {}  # when each assignee should have finished its work
         self.counted: list[int] = []  # set by `lock_rows`
         self._context = context
@@ -64,7 +64,7 @@ class Agreement(OpenTask):
         self._width = len(tolerance)
         self._exact_columns = [index for index, limit in enumerate(tolerance) if not limit]
         self._is_close = build_comparator(tolerance)
-        self._exact_values: dict[int, bytes] = {}  # by reporter
+        self._exact_groups: dict[bytes, list[int]] = {}  # the reporters of equal exact values
         self._messages: dict[int, Signed[Report]] = {}
         self._conflicts: list[Conflict] = []
         self._overrides: dict[int, tuple[int, Row]] = {}  # row index -> (dispute index, its row)
@@ -127,7 +127,7 @@ class Agreement(OpenTask):
     def add_answer(self, validator: int, entry: ReportEntry | SumEntry) -> None:
         """Keep the signed report, and compare its rows with the earlier ones."""
         assert isinstance(entry, ReportEntry)
-        rows = decode_rows(entry.message.body.values, (len(self.updates), self.column_count))
+        rows = view_rows(entry.message.body.values, (len(self.updates), self.column_count))
         assert rows is not None
         self._messages[validator] = entry.message
         self.add_rows(validator, rows)
@@ -136,10 +136,10 @@ class Agreement(OpenTask):
         """Record `rows`, and a conflict with each earlier report that they contradict."""
         self.reports[validator] = rows
         self._context.changed_leaf_indexes.add(self.leaf_index)
-        values = rows[:, self._exact_columns].tobytes()
-        others = [item for item, other in self._exact_values.items() if other != values]
-        self._exact_values[validator] = values
-        self._find_conflicts(validator, others)
+        values = rows.take(self._exact_columns, axis=1).astype(np.int64).tobytes()
+        (group := self._exact_groups.setdefault(values, [])).append(validator)
+        if len(group) < len(self.reports):
+            self._find_conflicts(validator, [item for item in self.reports if item not in group])
 
     def find_lock(self) -> Lock | None:
         """Return when the task locks, or None while it lacks a quorum or has dissent."""

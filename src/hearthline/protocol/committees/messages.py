@@ -1,7 +1,7 @@
 """The signed answers of validators."""
 
 from collections.abc import Sequence
-from typing import ClassVar
+from typing import Any, ClassVar
 
 import numpy as np
 from numpy.typing import NDArray
@@ -57,17 +57,23 @@ def encode_rows(rows: Sequence[Sequence[int]]) -> bytes:
     return (narrow_values if np.array_equal(narrow_values, values) else values).tobytes()
 
 
-def decode_rows(data: bytes, shape: tuple[int, int]) -> NDArray[np.int64] | None:
-    """Return the rows in `data`, or None unless they have `shape` and are within the limit."""
+def view_rows(data: bytes, shape: tuple[int, int]) -> NDArray[Any] | None:
+    """Return `decode_rows` as a read-only view of `data`, whose values may have only 4 bytes."""
     value_count = shape[0] * shape[1]
     if len(data) == 4 * value_count:
-        return np.frombuffer(data, _NARROW_TYPE).reshape(shape).astype(np.int64)
+        return np.ndarray(shape, _NARROW_TYPE, data)
     if len(data) != 8 * value_count:
         return None
-    rows = np.ndarray(shape, "<i8", data).astype(np.int64)
+    rows = np.ndarray(shape, "<i8", data)
     return rows if rows.min() >= -MAX_REPORT_VALUE and rows.max() <= MAX_REPORT_VALUE else None
+
+
+def decode_rows(data: bytes, shape: tuple[int, int]) -> NDArray[np.int64] | None:
+    """Return the rows in `data`, or None unless they have `shape` and are within the limit."""
+    rows = view_rows(data, shape)
+    return None if rows is None else rows.astype(np.int64)
 
 
 def are_rows_valid(data: bytes, shape: tuple[int, int]) -> bool:
     """Return whether `decode_rows` accepts `data`. Values of 4 bytes need no decoding."""
-    return len(data) == 4 * shape[0] * shape[1] or decode_rows(data, shape) is not None
+    return len(data) == 4 * shape[0] * shape[1] or view_rows(data, shape) is not None

@@ -54,7 +54,7 @@ class Scores:
         self._assigner = assigner
         self._is_certified = replays.fallback_reason is None  # as `updates` and `merge` assume
         self._is_after_deadline = False
-        self._credits: dict[int, tuple[object, Credit]] = {}  # the latest, after their inputs
+        self._estimates: dict[int, tuple[object, Credit]] = {}  # (inputs, credit) by update index
         self._scored_leaves: list[Leaf] = []
         self._accused_leaves: dict[int, tuple[Leaf, FailedRowChecks]] = {}  # that are scored
         self._penalized = frozenset[int]()  # when those were last scored
@@ -171,7 +171,7 @@ class Scores:
         verdict, is_false = self._replays.get_verdict(update), accused_rows.get(update.update_index)
         has_false_row, has_accused_row = is_false is True, is_false is False
         inputs = (item.measurement, is_false, verdict, self._is_certified, self.excess_limits)
-        known_inputs, result = self._credits.get(update.update_index, (None, None))
+        known_inputs, result = self._estimates.pop(update.update_index, (None, None))
         if result is None or inputs != known_inputs:  # most estimates are right
             result = compute_credit(
                 self._context.rules,
@@ -184,7 +184,8 @@ class Scores:
                 has_accused_row=has_accused_row,
                 excess_limits=self.excess_limits,
             )
-            self._credits[update.update_index] = (inputs, result)
+        if not scorers:
+            self._estimates[update.update_index] = (inputs, result)
         return ScoredUpdate(
             result, item.measurement, has_false_row, scorers, verdict, has_accused_row
         )
