@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from devtools.simulation import world
 from hearthline.protocol.committees import pay
+from hearthline.protocol.crypto import check_signatures, derive_signing_key, sign_message
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.records import compute_body_digest, compute_header_digest, is_header_signed
@@ -69,3 +70,11 @@ def test_final_batch_of_a_prepared_round_settles_no_worker_and_no_leaf(monkeypat
     monkeypatch.delattr(finality, "UpdateResult")
     monkeypatch.delattr(pay, "PRODUCT_TOKEN_COUNT")  # which the pay of each leaf needs
     assert machine.apply_batch(pool.log[-1]).record == expected
+
+
+def test_signatures_that_are_checked_on_threads_keep_their_order():
+    key, pool_id = derive_signing_key(bytes(32)), "0" * 64
+    valid = sign_message(key, pool_id, HeaderStatement(1, pool_id))
+    forged = replace(valid, body=HeaderStatement(2, pool_id))
+    expected = [index % 7 > 0 for index in range(1201)]
+    assert check_signatures(pool_id, [valid if item else forged for item in expected]) == expected

@@ -6,6 +6,7 @@ from devtools.simulation import world
 from devtools.simulation.histories import list_problems
 from hearthline.protocol.committees.attempt import REPEAT_WAIT_MS
 from hearthline.protocol.committees.row_repeats import RowRepeat
+from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.scoring.decisions import DeferralReason
 from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.training.procedure import TrainingConfig
@@ -59,6 +60,20 @@ def test_one_failed_check_is_repeated_unless_most_have_failed(
         0,
     )
     assert len(body.evidence.confirmations) == repeat_count
+
+
+def test_repetition_that_follows_the_preparation_of_finality_changes_the_record(monkeypatch):
+    apply_batch, prepared_flags = StateMachine.apply_batch, []
+
+    def prepare_and_apply(machine, batch):
+        if machine.committees and machine.committees.is_scored:
+            settlement = machine._finality_cache.settle_workers(machine._round)
+            prepared_flags.append(settlement.body.updates[0].has_false_row)
+        return apply_batch(machine, batch)
+
+    monkeypatch.setattr(StateMachine, "apply_batch", prepare_and_apply)
+    assert run_checked_round(monkeypatch, 1).body.updates[0].has_false_row
+    assert not prepared_flags[0]
 
 
 @pytest.mark.parametrize(("failure_count", "is_false"), [(1, False), (2, True)])

@@ -14,6 +14,8 @@ from hearthline.protocol.records import Phase
 # Python's 700 promotes the objects of every waiting request, which causes full collections.
 YOUNG_OBJECT_COUNT = 20_000
 _PEAK_SHARE = 1 / 8  # at the end of the reveal window, in which half of a burst arrives
+_HEAP_SIZE_PER_COMMIT = 4096  # bytes of small objects, from the commit deadline to finality
+_FILLER_SIZE, _FILLERS_PER_ARENA = 479, 2048  # the largest small `bytes`; an arena has 1 MiB
 
 
 def is_round_ending(replica: Replica) -> bool:
@@ -38,6 +40,27 @@ async def schedule_collections(replica: Replica) -> None:
         gc.set_threshold(0 if is_busy or was_busy else YOUNG_OBJECT_COUNT)
         was_busy = is_busy
         await asyncio.sleep(MAINTENANCE_INTERVAL_S)
+
+
+async def touch_heap(replica: Replica) -> None:
+    """Take the page faults of a round's burst and end when its reveal window opens.
+
+    They cost 0.5 ms per MB, and ten times that in a VM whose host has yet to back the memory.
+    """
+    round_number = 0
+    while True:
+        status = replica.get_status()
+        if status.phase is not Phase.REVEAL or status.round_number == round_number:
+            await replica.waiters.wait_for_topic("status")
+            continue
+        round_number, anchors, fillers = status.round_number, list[bytes](), []
+        for _ in range(status.commit_count * _HEAP_SIZE_PER_COMMIT // 2**20):
+            if not is_round_ending(replica):
+                fillers.append([bytes(_FILLER_SIZE) for _ in range(_FILLERS_PER_ARENA)])
+                await asyncio.sleep(FINALIZING_BATCH_INTERVAL_S)
+        while fillers:  # Python keeps an arena's free pools as long as it has one live object
+            anchors += fillers.pop()[:: _FILLERS_PER_ARENA // 2]
+            await asyncio.sleep(0)
 
 
 async def prepare_finality(replica: Replica) -> None:

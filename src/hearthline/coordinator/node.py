@@ -32,6 +32,7 @@ from hearthline.coordinator.critical_path import (
     YOUNG_OBJECT_COUNT,
     prepare_finality,
     schedule_collections,
+    touch_heap,
 )
 from hearthline.coordinator.dashboard import add_dashboard_routes
 from hearthline.coordinator.database import DATABASE_FILE_NAME, Database
@@ -165,6 +166,7 @@ async def run_background_tasks(
         tasks.create_task(membership_api.follow_coordinator_list(coordinator))
         tasks.create_task(coordinator.peer_health.monitor_peers())
         tasks.create_task(schedule_collections(replica))
+        tasks.create_task(touch_heap(replica))
         tasks.create_task(prepare_finality(replica))
         tasks.create_task(log_task_timings(coordinator))
         tasks.create_task(probe_silent_nodes(coordinator))
