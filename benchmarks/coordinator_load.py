@@ -18,6 +18,7 @@ import aiohttp
 import numpy as np
 from msgspec.structs import replace
 
+from benchmarks.coordinator_interfaces import time_interfaces
 from hearthline.bench.addresses import build_config
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.sessions import create_session
@@ -26,6 +27,7 @@ from hearthline.local.processes import ProcessGroup
 from hearthline.pool.config import write_config
 from hearthline.pool.log_archive import LOG_ARCHIVE_DIRECTORY, STATE_SLOT
 from hearthline.protocol import entries
+from hearthline.protocol.crypto import get_public_key
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
 from tests.support import synthetic_pool as synthetic
@@ -113,6 +115,11 @@ class Machine:
     async def join_first_round(self):
         """Stake this machine's validators. The pool starts once all machines have done so."""
         self.cluster.validator_keys = self.cluster.validator_keys[self.share]
+        if self.share.start == 0:
+            indexes = range(self.options.workers * self.options.vetted_percent // 100)
+            keys = [get_public_key(synthetic.derive_key("worker", index)) for index in indexes]
+            for entry in entries.build_vetting_entries(keys):
+                await self.client.append_entries([entry])
         if self.cluster.validator_keys:
             await self.cluster.register_validators()
             if len(await self.client.get_stakes()) == self.options.validators:
@@ -181,6 +188,8 @@ class Machine:
             await asyncio.sleep((end_ms - client.get_pool_time_ms()) / 1000)
             for sampler in samplers:
                 sampler.cancel()
+        if self.options.time_interfaces:
+            print(json.dumps(await time_interfaces(self)), flush=True)
         await client.close()
         workers = [row for path in paths for row in json.loads(path.read_text())]
         report = {"rounds": rounds, "samples": self.samples, "workers": workers}
@@ -194,7 +203,7 @@ class Machine:
 
 async def run_machine(options, directory):
     pool = create_pool(directory, options)
-    timeout_s = 300 + options.rounds * (options.commit_window_s + options.reveal_window_s + 120)
+    timeout_s = 900 + options.rounds * (options.commit_window_s + options.reveal_window_s + 120)
     with ProcessGroup(options.output.with_suffix(".logs").absolute()) as processes:
         async with create_session(pool.config.ca_file) as session, asyncio.timeout(timeout_s):
             return await Machine(pool, processes, session, options).run_rounds()
@@ -262,6 +271,7 @@ def parse_options():
     run.add_argument("--tls", action=argparse.BooleanOptionalAction, default=True)
     run.add_argument("--log-archive", action=argparse.BooleanOptionalAction, default=True)
     run.add_argument("--hosted-workers", action="store_true", help="they need no connections")
+    run.add_argument("--time-interfaces", action="store_true", help="at the end, on one machine")
     run.add_argument("--silent-crash", action="store_true", help="pause the crashing coordinators")
     for name, default, description in (
         ("machine-index", 0, "of this machine in --hosts"),
@@ -271,6 +281,7 @@ def parse_options():
         ("storage-nodes", 201, "count"),
         ("validators", 400, "count"),
         ("workers", 20_000, "count"),
+        ("vetted-percent", 0, "of the workers; 400 validators screen at most 26,000 others"),
         ("rounds", 2, "the faults are in the last"),
         ("commit-window-s", 60, "duration"),
         ("reveal-window-s", 120, "duration"),

@@ -53,7 +53,7 @@ def measure_ledger(connection, keys, round_count):
     time_call("unpaid totals", ledger_tables.read_settlement_history, True)
     entry = RecordSettlement(1, round_count)
     time_call(
-        "settle", ledger_tables.close_settlement, entry, (), POOL_ID, lambda summary: "0" * 128
+        "settle", ledger_tables.close_settlement, entry, (), POOL_ID, "", lambda summary: "0" * 128
     )
 
 
