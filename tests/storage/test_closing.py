@@ -78,6 +78,15 @@ def test_closing_waits_for_unread_bytes_and_lists_the_unlogged_timely_reveals():
     assert (entry.drained_ms, entry.pending_keys) == (DEADLINE_MS + 50, ("timely",))
 
 
+def test_long_list_of_pending_keys_is_repeated_only_after_the_storage_timeout():
+    node = ScriptedNode(DEADLINE_MS - 100, Phase.REVEAL, DEADLINE_MS)
+    node.planner.reveal_arrivals_ms |= {(1, str(index)): DEADLINE_MS - 200 for index in range(99)}
+    node.run_until(DEADLINE_MS, has_contact=True)
+    entries = [node.acknowledge_heartbeat() for _ in range(12)]
+    assert [len(entry.pending_keys) for entry in entries].count(99) == 2
+    assert {entry.drained_ms for entry in entries if not entry.pending_keys} == {DEADLINE_MS - 200}
+
+
 def test_closing_waits_until_its_pending_keys_fit_into_a_heartbeat():
     node = ScriptedNode(DEADLINE_MS + 1000, Phase.REVEAL, DEADLINE_MS)
     arrivals_ms = node.planner.reveal_arrivals_ms

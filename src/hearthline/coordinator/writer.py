@@ -46,9 +46,10 @@ from hearthline.scheduler import Scheduler
 from hearthline.timing import LOG_CYCLE_S, MIN_RETRY_DELAY_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
 MAX_PROPOSAL_SIZE = 2**20
-# A batch ends with the proposal that reaches this size. etcd's gateway parses such a batch in less
-# than MIN_BATCH_INTERVAL_S, so that its successor does not overtake it.
-MAX_BATCH_SIZE = 2**18
+MAX_BATCH_SIZE = 7 * 2**17  # a batch ends with the proposal that reaches this size
+MAX_PIPELINED_SIZE = 2**21  # no append starts behind this many uncommitted bytes
+# Less than etcd's gateway parses. An append that overtakes its predecessor there is repeated.
+LOG_BYTES_PER_S = 16e6
 BATCHES_UNTIL_DEADLINE = 100  # between its bounds, the batch interval shrinks as a deadline nears
 
 _logger = logging.getLogger(__name__)
@@ -60,6 +61,7 @@ class _Append(NamedTuple):
     position: LogPosition
     proposal_ids: list[str]
     start_time: float
+    size: int
     is_confirmation: bool
     result: Awaitable[LogRecord | None]
 
@@ -277,8 +279,9 @@ class Writer:
         """Start further appends and add them to `appends`, until cancelled."""
         with ExitStack() as stack:
             while True:
-                if not self._replica.has_unconfirmed_round:
-                    interval_s = max(MIN_BATCH_INTERVAL_S, self._get_batch_interval_s())
+                if appends and not self._replica.has_unconfirmed_round:
+                    transfer_s = appends[-1].size / LOG_BYTES_PER_S
+                    interval_s = max(MIN_BATCH_INTERVAL_S, transfer_s, self._get_batch_interval_s())
                     await asyncio.sleep(self._append_time + interval_s - time.monotonic())
                 self._may_have_batch.clear()
                 if self._may_pipeline(appends):
@@ -298,6 +301,7 @@ class Writer:
         replica = self._replica
         return (
             0 < len(appends) < MAX_APPENDS_IN_FLIGHT
+            and sum(append.size for append in appends) < MAX_PIPELINED_SIZE
             and not appends[-1].is_confirmation
             and (replica.has_unconfirmed_round or replica.machine.get_opening() is not None)
             and self._log.get_leader_name() == self._name
@@ -333,6 +337,7 @@ class Writer:
             position,
             [*proposals],
             self._append_time,
+            len(data),
             batch.is_confirmation,
             self._log.append_record(previous, data),
         )

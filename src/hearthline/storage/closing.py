@@ -22,6 +22,8 @@ from hearthline.storage.allowances import UploadAllowances, UploadKey, UploadTic
 
 TICK_INTERVAL_MS = 100  # the longest time between two ticks of an idle process
 MAX_PENDING_KEYS = 1024  # in one heartbeat; with more, a node closes the deadline later
+# A longer list is not repeated in every heartbeat: that would delay the reveals in it.
+MAX_REPEATED_KEYS = 16
 
 _MAX_INTERRUPTIONS = 64  # the latest ones are kept while the log is down
 _MIN_BUSY_CPU_SHARE = 0.1  # a stalled process that used less of one core was paused or starved
@@ -90,6 +92,7 @@ class HeartbeatPlanner:
         self._loss_count, self._acknowledged_loss_count = 1, 0  # a restart loses uploads
         self._sent_ms = -math.inf
         self._sent_closing: Hashable = None
+        self._next_listing_ms = -math.inf  # of more than MAX_REPEATED_KEYS
 
     @property
     def needs_peer_answer(self) -> bool:
@@ -141,7 +144,7 @@ class HeartbeatPlanner:
         if not tick.can_store:
             self._loss_count += 1
             return None
-        drained_ms, pending_keys = self._find_unlogged_messages(tick)
+        drained_ms, pending_keys = self._find_unlogged_messages(tick, MAX_PENDING_KEYS)
         acknowledged_ms = self._acknowledgement.pool_ms if self._acknowledgement else 0
         closing = None
         if tick.phase in (Phase.COMMIT, Phase.REVEAL) and drained_ms > tick.deadline_ms:
@@ -150,6 +153,11 @@ class HeartbeatPlanner:
         is_due = tick.monotonic_ms - self._sent_ms >= interval_ms
         if not is_due and closing in (None, self._sent_closing):
             return None
+        if len(pending_keys) > MAX_REPEATED_KEYS:
+            if closing == self._sent_closing and tick.monotonic_ms < self._next_listing_ms:
+                drained_ms, pending_keys = self._find_unlogged_messages(tick, 0)
+            else:
+                self._next_listing_ms = tick.monotonic_ms + tick.parameters.storage_timeout_ms
         self._sent_ms, self._sent_closing = tick.monotonic_ms, closing
         entry = HeartbeatEntry(
             self._name,
@@ -171,6 +179,8 @@ class HeartbeatPlanner:
         self._acknowledged_loss_count = max(self._acknowledged_loss_count, heartbeat.loss_count)
         reported = heartbeat.entry.interruptions
         self._interruptions = [item for item in self._interruptions if item not in reported]
+        if pool_ms <= self._tick.deadline_ms:  # it has closed nothing
+            self._next_listing_ms = -math.inf
         previous, parameters = self._acknowledgement, self._tick.parameters
         if previous and pool_ms < previous.pool_ms:
             return
@@ -250,7 +260,9 @@ class HeartbeatPlanner:
         intervals = merge_intervals([*self._interruptions, (min(start_ms, end_ms), end_ms)])
         self._interruptions = intervals[-_MAX_INTERRUPTIONS:]
 
-    def _find_unlogged_messages(self, tick: Tick) -> tuple[int, tuple[PublicKey, ...]]:
+    def _find_unlogged_messages(
+        self, tick: Tick, max_key_count: int
+    ) -> tuple[int, tuple[PublicKey, ...]]:
         """Return the `drained_ms` and the `pending_keys` of a heartbeat."""
         times_ms = [tick.pool_ms, tick.read_until_ms, *self.commit_arrivals_ms.values()]
         for start in self._list_oldest_operation():  # it may still become an interruption
@@ -261,6 +273,6 @@ class HeartbeatPlanner:
             arrivals_ms = arrivals_ms | dict.fromkeys(delayed_keys, tick.deadline_ms)
         if tick.phase is Phase.REVEAL and min(times_ms) > tick.deadline_ms:
             pending_keys = [key for key, ms in arrivals_ms.items() if ms <= tick.deadline_ms]
-        listed_keys = set(pending_keys if len(pending_keys) <= MAX_PENDING_KEYS else ())
+        listed_keys = set(pending_keys if len(pending_keys) <= max_key_count else ())
         times_ms += [time_ms for key, time_ms in arrivals_ms.items() if key not in listed_keys]
         return max(0, int(min(times_ms))), tuple(sorted(key for _, key in listed_keys))
