@@ -89,6 +89,17 @@ def test_second_result_of_a_stored_round_halts_the_database(simulation, replica)
         replica.database.flush_changes()
 
 
+async def test_snapshot_omits_only_what_its_reader_has_applied(replica):
+    append_batch(replica, is_confirmation=True)
+    checkpoint_index = replica.position.index
+    for _ in range(3):
+        append_batch(replica)
+    replica.database.flush_changes()
+    for offset, expected in ((-1, (True, 3)), (0, (False, 3)), (2, (False, 1))):
+        snapshot = await replica.database.read_snapshot(checkpoint_index + offset)
+        assert (snapshot.checkpoint is not None, len(snapshot.records)) == expected
+
+
 async def test_confirmation_publishes_the_round_before_the_next_one_opens(simulation, replica):
     append_batch(replica, is_confirmation=True)
     assert replica.is_round_over(1) and replica.machine.get_opening() is None

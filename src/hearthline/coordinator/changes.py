@@ -75,10 +75,17 @@ def write_changes(connection: Connection, changes: Changes) -> None:
             change(connection)
 
 
-def read_snapshot(connection: Connection) -> Snapshot:
-    """Return the checkpoint, the log records after it and every payout address."""
-    (checkpoint,) = connection.execute("SELECT checkpoint FROM pool").fetchone()
-    records = connection.execute("SELECT log_index, digest, data FROM records ORDER BY log_index")
+def read_snapshot(connection: Connection, after_index: int = 0) -> Snapshot:
+    """Return the checkpoint, the log records after it and every payout address.
+
+    The result omits what a replica at `after_index` has applied.
+    """
+    (first_index,) = connection.execute("SELECT min(log_index) FROM records").fetchone()
+    checkpoint = None
+    if not (after_index and first_index and first_index <= after_index + 1):
+        (checkpoint,) = connection.execute("SELECT checkpoint FROM pool").fetchone()
+    query = "SELECT log_index, digest, data FROM records WHERE log_index > ? ORDER BY log_index"
+    records = connection.execute(query, (after_index,))
     return Snapshot(
         msgspec.msgpack.decode(checkpoint, type=Checkpoint) if checkpoint else None,
         [LogRecord(LogPosition(index, digest), data) for index, digest, data in records],

@@ -153,10 +153,10 @@ class Database:
         reader = self._bulk_reader if is_bulk else self._reader
         return await reader.run_transaction(query, *arguments)
 
-    async def read_snapshot(self) -> Snapshot:
+    async def read_snapshot(self, after_index: int = 0) -> Snapshot:
         """Return a snapshot with every earlier ledger change. No public query delays it."""
         await self._wait_for_flush()
-        return await self._snapshot_reader.run_transaction(read_snapshot)
+        return await self._snapshot_reader.run_transaction(read_snapshot, after_index)
 
     async def run_flushes(self) -> None:
         """Write buffered changes until cancelled."""

@@ -63,6 +63,10 @@ class _FileQuery(msgspec.Struct):
     digest: Digest
 
 
+class _SnapshotQuery(msgspec.Struct):
+    after_index: Count = 0
+
+
 class _NextRecordQuery(msgspec.Struct):
     after_round: Count
 
@@ -231,11 +235,11 @@ async def get_durable_index(coordinator: Coordinator) -> int:
 
 
 @ENDPOINTS.add_endpoint("GET", "/internal/v1/snapshot", bytes, needs_verified_replica=False)
-async def get_snapshot(coordinator: Coordinator) -> web.Response:
+async def get_snapshot(coordinator: Coordinator, parameters: _SnapshotQuery) -> web.Response:
     """Get this coordinator's checkpoint, later log records and payout addresses as MessagePack."""
     if not coordinator.reader.is_replica_verified and coordinator.replica.position != LOG_START:
         coordinator.reader.require_available()
-    snapshot = await coordinator.replica.database.read_snapshot()
+    snapshot = await coordinator.replica.database.read_snapshot(parameters.after_index)
     return web.Response(body=msgspec.msgpack.encode(snapshot))
 
 

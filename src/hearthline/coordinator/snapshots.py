@@ -88,7 +88,7 @@ async def restore_from_peers(replica: Replica, peers: Peers) -> None:
     names = [name for name, index in indexes.items() if index > replica.position.index]
     while names:
         try:
-            name, snapshot = await fetch_first_snapshot(peers, names)
+            name, snapshot = await fetch_first_snapshot(peers, names, replica.position.index)
         except RefusedError as error:
             _logger.warning("cannot restore a snapshot: %s", error)
             return
@@ -102,12 +102,15 @@ async def restore_from_peers(replica: Replica, peers: Peers) -> None:
         return
 
 
-async def fetch_first_snapshot(peers: Peers, names: list[str]) -> tuple[str, Snapshot]:
+async def fetch_first_snapshot(
+    peers: Peers, names: list[str], after_index: int = 0
+) -> tuple[str, Snapshot]:
     """Return the first of `names` with its snapshot, or the next if that transfer fails or lags."""
 
     async def run_attempt(attempt: NodeRequest) -> tuple[str, Snapshot]:
         try:
-            return attempt.name, await fetch_snapshot(peers, attempt.name, attempt.record_bytes)
+            snapshot = await fetch_snapshot(peers, attempt.name, attempt.record_bytes, after_index)
+            return attempt.name, snapshot
         except RefusedError as error:
             raise RefusedError(ErrorCode.UNAVAILABLE, str(error)) from error
 
@@ -162,19 +165,21 @@ async def _find_ledger_difference(
         settlement = msgspec.json.decode(data, type=RecordedSettlement | None)
         if settlement is None or settlement.summary != summary:
             return f"a settlement {summary.number}"
-    own = await database.read_snapshot()
+    own = await database.read_snapshot(after_index=2**62)
     if {*own.address_changes, *own.write_offs} - {*snapshot.address_changes, *snapshot.write_offs}:
         return "a payout address or a write-off"
     return None
 
 
 async def fetch_snapshot(
-    peers: Peers, name: str, record_bytes: Callable[[int, int], None] = lambda *_: None
+    peers: Peers,
+    name: str,
+    record_bytes: Callable[[int, int], None] = lambda *_: None,
+    after_index: int = 0,
 ) -> Snapshot:
     """Return the snapshot of coordinator `name`. `record_bytes` is that of a `NodeRequest`."""
-    data = await peers.send_request(
-        name, "/internal/v1/snapshot", ABANDON_TIMEOUT_S, record_bytes=record_bytes
-    )
+    path = f"/internal/v1/snapshot?after_index={after_index}"
+    data = await peers.send_request(name, path, ABANDON_TIMEOUT_S, record_bytes=record_bytes)
     return msgspec.msgpack.decode(data, type=Snapshot)
 
 

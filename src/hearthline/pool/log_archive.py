@@ -8,11 +8,12 @@ import os
 import re
 import threading
 import zlib
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
 
+import zstandard
 from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
@@ -28,7 +29,11 @@ FENCE_SLOT = "fence"  # no state or addresses with a lower version are acknowled
 FIRST_VERSION = "0"  # also the only version of an immutable object
 
 _NAME_PATTERN = re.compile(r"([a-z][a-z0-9-]{0,99})\.([0-9-]{1,99})")
-_FORMAT_VERSION = b"\x01"
+_FORMAT_VERSION = b"\x02"
+_DECOMPRESSORS: dict[bytes, Callable[[bytes], bytes]] = {
+    b"\x01": zlib.decompress,
+    _FORMAT_VERSION: zstandard.decompress,
+}
 _NONCE_SIZE = 12
 _DIGEST_SIZE = 32
 
@@ -66,17 +71,17 @@ class ObjectCipher:
 
     def encrypt_object(self, name: ObjectName, content: bytes) -> bytes:
         """Return the stored form of `content`, which is valid only under `name`."""
-        nonce, compressed = os.urandom(_NONCE_SIZE), zlib.compress(content, 1)
+        nonce, compressed = os.urandom(_NONCE_SIZE), zstandard.compress(content, 1)
         return _FORMAT_VERSION + nonce + self._cipher.encrypt(nonce, compressed, str(name).encode())
 
     def decrypt_object(self, name: ObjectName, data: bytes) -> bytes:
         """Return the content of `data`; raise if it is modified, renamed or of another pool."""
-        if data[:1] != _FORMAT_VERSION:
+        if (decompress := _DECOMPRESSORS.get(data[:1])) is None:
             raise HearthlineError(f"archive object {name} is corrupt, or of a later release")
         nonce, ciphertext = data[1 : 1 + _NONCE_SIZE], data[1 + _NONCE_SIZE :]
         try:
-            return zlib.decompress(self._cipher.decrypt(nonce, ciphertext, str(name).encode()))
-        except (InvalidTag, ValueError) as error:
+            return decompress(self._cipher.decrypt(nonce, ciphertext, str(name).encode()))
+        except (InvalidTag, ValueError, zlib.error, zstandard.ZstdError) as error:
             raise HearthlineError(
                 f"archive object {name} is corrupt, or of another pool"
             ) from error
