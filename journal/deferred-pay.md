@@ -49,6 +49,9 @@ For 20,000 keys in an oversubscribed pool with 5% deferred updates, the ledger t
 `scoring_study` with 28% and 90% Russian text, seeds 2301 and 2302: all 7,698 honest updates vested in each, of which 1,331 and 1,984 had been deferred. None of 540 false ones was pending.
 That study issues no refunds, so it shows that every award vests, and not that the awards are undiluted.
 
+The two kinds of refund stay separate. Both price a round without its false updates, but forfeits of pending pay are refunded from that same money, once 98% of it is audited.
+Repricing draws on later budgets, and waits until every claim has ended. One mechanism would let Sybils' free claims delay the refunds of pending pay.
+
 ## Where the audits come from
 
 A fixed share for claims lets free noise take that share, at nine replays per failure: an eighth would lengthen a newcomer's wait by 14% or more.

@@ -38,3 +38,20 @@ a dictionary, at the merged size (`credit_study --seed 1401`):
 | Credit of the full shards alone | 0.98 | 0.97 | 0.95 | 0.94 | 0.83 | 0.61 | 0.70 | 0.84 |
 
 The mix meets 0.7 in every round, because partial shards are easy to rank. Full shards alone still miss it in some rounds: their credit has not changed, and the test still fails.
+
+## Larger samples that use no held-out text
+
+More held-out batches help, but use that text up. I tried two estimates that do not. 24 full shards of 35 MB of Python code, one seed
+(`credit_study --seed 7701 --keys 24 --partial-keys 0 --training-batches 16 64 112 256`):
+
+| Round | 3 | 30 | 31 | 32 |
+|---|---|---|---|---|
+| Credit, from 16 held-out batches | 0.95 | 0.82 | 0.88 | 0.77 |
+| The product with the round's other updates | 0.18 | 0.08 | 0.24 | 0.12 |
+| A gradient of 16 training batches | 0.63 | -0.10 | 0.04 | 0.22 |
+| Of 112, which 400 validators could afford | 0.54 | -0.06 | 0.05 | 0.30 |
+| Of 256 | 0.58 | -0.10 | 0.04 | 0.29 |
+
+Both are far worse, so nothing changed. I had expected training rows to be a free sample of the same text. More of them do not help, so their error is a bias.
+Probably the unused sequences share their documents with the held-out batches, and a late update's effect depends on the documents; I did not isolate that.
+Credit met 0.7 in all four rounds here, but the test still fails.

@@ -29,5 +29,15 @@
   | Never merge an unreplayed partial shard | A large pool of slow workers would learn as in a fallback. |
   | **The same, only if the opening allows late reports** | Chosen. Such a round's window has grown, so a worker has several times a shard's time. Pay is unchanged. |
 
+- **An independent check of that rule** found no way around it while most keys send full shards. For 44 pool sizes from 3 to 400 validators, with and without excluded auditors, none of 1,680 draws gave
+  an auditor more samples than the rule assumes. Slow keys' pay is the same to the unit with and without it, and no round fell back. Of 150 simulated keys with 12 validators, 114 have a gain:
+
+  | Keys that send 63 of 64 sequences | 0 | 10% | 30% | 60% | All |
+  |---|---|---|---|---|---|
+  | Merged updates with the rule; without it, 114 | 114 | 107 | 92 | 69 | 45 |
+
+  The sample is drawn before any length is known. So if only a share s of the eligible keys sends full shards, the bound on false weight grows by up to 1 / s, and below about 5%,
+  the count of punctual reports shows an attacker whether its full shards are sampled (both calculated). Counting only full shards toward certification would prevent that,
+  but 30% of the keys and the colluders could then force a fallback for free.
 - **What remains:** The rule trusts `sequence_replay_us`, which has a margin of 1.4, so much slower validators still report late. The same margin must cover the running part of an earlier audit. A validator's repeated row downloads are visible among all others.
 - **Tests:** `tests/protocol/test_sample_secrecy.py`, `tests/validator/test_report_delay.py` and `tests/validator/test_checkpoints.py`.
