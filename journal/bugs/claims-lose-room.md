@@ -20,5 +20,7 @@
 
   That is the state machine with 8 validators, 30 honest keys, a budget of 24 `round_reward` and the default `slot_retention_rounds`; one run each. Sybils could already cause such a pause with claims
   that fail no test. Those do not expire: without a reference worker, the third row's last round was 2,056.
+
+  On a running pool with a budget of one round, two newcomers' claims of 326,336 and 350,150 vested 0 and 144,513. They are now 213,016 and 228,561, and vest whole.
 - **Tests:** `test_total_budget_keeps_room_for_honest_claims` and `test_flood_of_failed_tests_evicts_no_untested_claim` in `tests/protocol/test_deferred_pay.py`;
   `test_total_budget_covers_the_claims_of_a_last_round_with_more_work_than_reward`, `test_total_budget_covers_a_newcomer_whose_first_update_fails_a_test` and `test_false_claims_take_no_pay_of_the_last_round` in `tests/protocol/test_claim_refunds.py`.

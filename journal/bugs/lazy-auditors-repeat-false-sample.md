@@ -7,6 +7,7 @@
 - **Fix:** An audit of an earlier round sketches the state under a seed from the round in which it starts. The update's sketch keeps its seed, so storage computes nothing more,
   and no blob is needed. An answer that repeats an accusation's state is then a provable copy. Its validator leaves that audit's electorate, and loses the round's pay. `verify` checks the seed and each copy.
 - **Test:** `tests/protocol/test_copied_replays.py`. With 2 false accusers and 0, 5 or 9 copiers of 12, the key passes and only they are penalized.
+- **On a running pool,** two of three validators repeated their false row. The honest key failed before the fix, and now vests its whole claim.
 
 | Option | Result |
 |---|---|

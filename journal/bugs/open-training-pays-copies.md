@@ -6,5 +6,6 @@
   since replayed training defers such pay to an audit, but open training has no audit.
 - **Fix:** Version 4's two excess limits, for pay and for weight, follow from the round's reference updates again. The header has them, and `verify` recomputes them.
   Unlike in version 4, no score waits for those updates: when one is scored, the earlier leaves are scored again, and the merge is replaced only if a weight changes.
+- **On a running pool** with a stale reference, a copy got the pay and weight of its original before the fix, and now gets neither. The honest keys' results are the same.
 - **What remains:** If no reference update is revealed, or it has no excess itself, a copy has the measurements of an honest update. Paying nobody would zero all honest keys.
 - **Test:** `tests/protocol/test_excess_limits.py`.
