@@ -7,9 +7,7 @@ from unittest.mock import AsyncMock, Mock, patch
 
 import numpy as np
 import pytest
-from msgspec.structs import replace
 
-from hearthline.client import models
 from hearthline.client.models import ModelFollower
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import CHUNK_SIZE
@@ -184,26 +182,6 @@ async def test_mean_is_packed_on_request_if_that_is_smaller(
     await follower.wait_for_mean(opening)
     await finish_round(cluster, tasks, [follower])
     assert follower.download_count == 1
-
-
-@pytest.mark.parametrize("is_guess_right", [True, False])
-async def test_large_model_is_computed_during_the_vote(
-    single_node_cluster, monkeypatch, is_guess_right
-):
-    cluster = single_node_cluster
-    monkeypatch.setattr(models, "MIN_SPECULATION_VALUE_COUNT", cluster.spec.value_count)
-    monkeypatch.setattr(
-        models, "_compute_model", compute_model := Mock(wraps=models._compute_model)
-    )
-    follower = ModelFollower(await cluster.create_home(), cluster.spec)
-    opening = await start_round(cluster, [follower], step_candidates=(600,))
-    if not is_guess_right:
-        opening = replace(opening, procedure=replace(opening.procedure, step_candidates=(7,)))
-    _, tasks = await sum_updates(cluster)
-    await follower.wait_for_mean(opening)
-    assert compute_model.call_count == 1
-    await finish_round(cluster, tasks, [follower])
-    assert (compute_model.call_count, follower.download_count) == (1 if is_guess_right else 2, 1)
 
 
 @contextlib.asynccontextmanager

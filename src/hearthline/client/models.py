@@ -7,8 +7,6 @@ estimated weights, in which case a later mean can replace it.
 
 import asyncio
 import logging
-from collections.abc import Callable
-from functools import lru_cache, partial
 from typing import NamedTuple
 
 import numpy as np
@@ -32,10 +30,6 @@ from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.rounds.admission import compute_cutoff_ms
 
-# A model takes 2 ms per million values. From this size on, that of the largest step, which is the
-# likeliest, is computed during the vote.
-MIN_SPECULATION_VALUE_COUNT = 2**22
-
 _BLOCKING_CUTOFF_SHARE = 0.2  # for which a download may delay the next round's reservation
 
 _logger = logging.getLogger(__name__)
@@ -54,7 +48,7 @@ class _ModelInputs(NamedTuple):
 
     base: HeldModel
     mean: NDArray[np.int16]
-    momentum: int
+    opening: RoundOpening
 
 
 class ModelFollower:
@@ -67,8 +61,7 @@ class ModelFollower:
         self.download_count = 0  # of models that could not be computed
         self._home = home
         self._spec = spec
-        self._compute_model: Callable[[int], HeldModel] | None = None  # takes the step
-        self._mean_opening: RoundOpening | None = None  # of the round that `_compute_model` ends
+        self._inputs: _ModelInputs | None = None
         self._download: asyncio.Task[None] | None = None
         self._download_started = asyncio.Event()
 
@@ -90,16 +83,10 @@ class ModelFollower:
 
     async def wait_for_mean(self, opening: RoundOpening) -> None:
         """Fetch the inputs of the model that follows `opening`, if the round has a mean."""
-        spec, procedure = self._spec, opening.procedure
         try:
             if base := await self.fetch_velocity(opening):
                 data = await self._home.wait_for_mean(opening.round_number, self._download_started)
-                mean = _decode_mean(spec, data)
-                inputs = _ModelInputs(base, mean, procedure.momentum)
-                self._compute_model = lru_cache(1)(partial(_compute_model, spec, inputs))
-                self._mean_opening = opening
-                if spec.value_count >= MIN_SPECULATION_VALUE_COUNT:
-                    await asyncio.to_thread(self._compute_model, max(procedure.step_candidates))
+                self._inputs = _ModelInputs(base, _decode_mean(self._spec, data), opening)
         except RefusedError as error:
             _logger.debug("round %d: no mean: %s", opening.round_number, error)
 
@@ -132,11 +119,13 @@ class ModelFollower:
         if step and self._download is not None:
             await asyncio.wait([self._download])
         self.cancel_download()
-        held_model = self._take_computed_model(step)
-        opening, self._mean_opening = self._mean_opening, None
-        if step and opening and held_model and held_model.digest != model.digest:
-            await self.wait_for_mean(opening)
-            held_model, self._mean_opening = self._take_computed_model(step), None
+        held_model, inputs, self._inputs = self.held_model, self._inputs, None
+        if step and inputs:
+            held_model = _compute_model(self._spec, inputs, step)
+            if held_model.digest != model.digest:
+                await self.wait_for_mean(inputs.opening)
+                inputs, self._inputs = self._inputs or inputs, None
+                held_model = _compute_model(self._spec, inputs, step)
         if held_model is None or held_model.digest != model.digest:
             _logger.debug("downloading model %s", model.digest)
             self.download_count += 1
@@ -145,10 +134,6 @@ class ModelFollower:
         self.held_model = held_model
         return held_model.adapter
 
-    def _take_computed_model(self, step: int) -> HeldModel | None:
-        compute_model, self._compute_model = self._compute_model, None
-        return compute_model(step) if step and compute_model else self.held_model
-
 
 def _decode_mean(spec: ModelSpec, data: bytes) -> NDArray[np.int16]:
     is_packed = len(data) < build_mean_header(spec)[1]
@@ -156,7 +141,7 @@ def _decode_mean(spec: ModelSpec, data: bytes) -> NDArray[np.int16]:
 
 
 def _compute_model(spec: ModelSpec, inputs: _ModelInputs, step: int) -> HeldModel:
-    base, mean, momentum = inputs
+    base, mean, momentum = inputs.base, inputs.mean, inputs.opening.procedure.momentum
     adapter, velocity = apply_mean(spec, base.adapter, base.velocity, mean, momentum, step)
     hasher = blake3(build_model_header(spec)[0])
     hasher.update(adapter.data.cast("B"))
