@@ -31,12 +31,10 @@ from hearthline.model.network import Network, load_base_model
 from hearthline.model.presets import PRESETS, get_preset_directory
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.records import RoundChallenge
-from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.round import ValidatorRound
 from hearthline.validator.threads import ModelThreads
 
-MODEL_DIRECTORY = get_preset_directory("stand-in")
 BURST_S = 30
 REVEAL_S = 1.3  # from the start of an upload to its event; the last starts 1 s before the deadline
 LOG_CYCLE_S = 0.25
@@ -59,7 +57,9 @@ class ScriptedValidatorRound(ValidatorRound):
         )
         super().__init__(context, AuditRunner(context), inputs.opening)
         self.inputs, self.events, self.answers = inputs, asyncio.Queue(), {}
-        self.tokens = np.random.default_rng(0).integers(1, 200, (64, 128), np.int32)
+        self.tokens = np.random.default_rng(0).integers(
+            1, 200, (64, inputs.spec.sequence_length), np.int32
+        )
         self.is_prepared = asyncio.Event()
 
     async def request_answer(self, task):
@@ -82,8 +82,7 @@ class ScriptedValidatorRound(ValidatorRound):
         return SimpleNamespace(commit_count=self.inputs.options.workers)
 
     async def get_challenge(self, round_number):
-        count = self.inputs.options.workers
-        return RoundChallenge(SEED, compute_rules(self.spec, self.opening, count))
+        return RoundChallenge(SEED, self.inputs.rules)
 
     async def fetch_rows(self, data, indexes):
         return self.tokens[: len(indexes)]
@@ -118,15 +117,21 @@ async def run_wave(round_, task_id, reveals, deadline_s):
     reported_s = time.monotonic() - deadline_s
     await asyncio.sleep(LOG_CYCLE_S)
     round_.events.put_nowait(tasks.TaskClosed(task_id))
-    terms = tuple(item.sum_input for item in reveals if item.sum_input and item.is_accepted)
+    terms = tuple(item.sum_input for item in reveals if item.sum_input)
     await round_.request_answer(tasks.SumTask(task_id + 1, terms, 0, round_.spec.value_count, 0, 0))
     round_.events.put_nowait(tasks.TaskClosed(task_id + 1))
     return reported_s, time.monotonic() - deadline_s
 
 
+def measure_memory(process):
+    """Return the proportional set size of `process` and its children."""
+    return sum(item.memory_full_info().pss for item in (process, *process.children()))
+
+
 async def measure_round(round_, seed):
     inputs, context, process = round_.inputs, round_.context, psutil.Process()
     reveals, written_size = inputs.draw_reveals(seed, BURST_S), process.io_counters().write_bytes
+    initial_cpu_s = context.threads.cpu_s
     round_.events.put_nowait(tasks.CommitsAssigned(inputs.list_commits(reveals)))
     round_.events.put_nowait(tasks.ScoringStarted(inputs.gradient, (0, 0)))
     await round_.is_prepared.wait()
@@ -140,10 +145,13 @@ async def measure_round(round_, seed):
     end = (context.storage.byte_count, time.thread_time(), context.threads.cpu_s)
     read_size, loop_s, cpu_s = np.subtract(end, start)
     written_size = process.io_counters().write_bytes - written_size
+    update_count = inputs.options.workers / inputs.options.validators
     print(
         f"reported {reported_s:.1f} s and summed {summed_s:.1f} s after the deadline; "
-        f"read {read_size / 1e9:.2f} GB, wrote {written_size / 1e9:.2f}, "
-        f"RSS {process.memory_info().rss / 1e9:.2f}; CPU {cpu_s:.0f} s, {loop_s:.0f} in the loop",
+        f"read {read_size / update_count / inputs.spec.value_count / 2:.2f} sizes per update; "
+        f"wrote {written_size / 1e9:.2f} GB; memory {measure_memory(process) / 1e9:.2f} GB; "
+        f"CPU {start[2] - initial_cpu_s:.1f} s before the reveals, then {cpu_s:.1f} s with "
+        f"{loop_s:.1f} in the loop, {(end[2] - initial_cpu_s) / update_count:.3f} s per update",
         flush=True,
     )
     round_.events.put_nowait(None)
@@ -151,13 +159,14 @@ async def measure_round(round_, seed):
 
 async def measure_rounds(options, spec, address, directory, ca_file):
     inputs = BurstInputs(options, spec, address)
-    create_network = functools.partial(Network, spec, MODEL_DIRECTORY)
+    create_network = functools.partial(Network, spec, get_preset_directory(options.model))
     threads = ModelThreads(create_network(), options.threads, create_network)
     async with create_session(ca_file) as session:
         storage = StorageClient(inputs.nodes, session=session, timeout_s=None)
         for seed in options.seeds:
             round_ = ScriptedValidatorRound(inputs, directory, storage, threads)
             await asyncio.gather(round_.run_until_final(), measure_round(round_, seed))
+            print(f"memory after the round {measure_memory(psutil.Process()) / 1e9:.2f} GB")
     threads.close()
 
 
@@ -169,17 +178,18 @@ def run_validator(options, *arguments):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("--workers", type=int, default=1000)
-    parser.add_argument("--validators", type=int, default=20)
+    parser.add_argument("--workers", type=int, default=4000)
+    parser.add_argument("--validators", type=int, default=80)
     parser.add_argument("--storage-nodes", type=int, default=68)
+    parser.add_argument("--model", choices=PRESETS, default="stand-in")
     parser.add_argument("--rank", type=int, default=1016, help="56 gives 2.2 MB updates")
-    parser.add_argument("--threads", type=int, default=6)
+    parser.add_argument("--threads", type=int, default=3)
     parser.add_argument("--link-mbit-s", type=int, default=1000)
     parser.add_argument("--early-s", type=float, default=30, help="of reveals before the burst")
     parser.add_argument("--seeds", type=int, nargs="+", default=[0], help="one for each round")
     options, context = parser.parse_args(), multiprocessing.get_context("spawn")
-    model_options = replace(PRESETS["stand-in"], rank=options.rank)
-    spec = _build_spec(load_base_model(MODEL_DIRECTORY), model_options, "", {})
+    model_options = replace(PRESETS[options.model], rank=options.rank)
+    spec = _build_spec(load_base_model(get_preset_directory(options.model)), model_options, "", {})
     spec = replace(spec, scale_exponent=world.SPEC.scale_exponent)
     with tempfile.TemporaryDirectory() as name, isolate_thread():
         network = VirtualNetwork(directory := Path(name), ["storage"])

@@ -17,8 +17,7 @@ from hearthline.client.storage_transport import split_buffer
 from hearthline.client.warmup import WARMUP_PATH
 from hearthline.local.event_loop import create_server_loop
 from hearthline.local.signals import run_until_signal
-from hearthline.protocol.arithmetic.preview_codec import encode_preview
-from hearthline.protocol.arithmetic.previews import PreviewFormat, has_previews
+from hearthline.protocol.arithmetic.preview_codec import derive_measured_file
 from hearthline.protocol.arithmetic.tensors import encode_mean, encode_update
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.crypto import hash_tagged
@@ -26,11 +25,12 @@ from hearthline.protocol.entries import Batch, SetStorageNodes
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.scoring.rules import compute_rules, compute_vetted_quota
 from hearthline.protocol.shards import Shard
 
 SEED = "0" * 64
 SHARD = Shard(SEED, SEED, 16)
-ACCEPTED_SHARE = 0.8  # of the updates
+VETTED_SHARE = 0.8  # of the keys; only their updates are summed
 RELIABLE_SHARE = 0.8  # of the validators; only they sum updates
 VARIANT_OFFSET = 2**14  # of the two bytes in which the blobs of one kind differ
 
@@ -39,7 +39,6 @@ class Reveal(NamedTuple):
     lead_s: float  # from the start of the upload to the deadline
     update: tasks.UpdateRevealed | None  # if the validator scores it
     sum_input: tasks.SumInput | None  # if the validator sums it
-    is_accepted: bool
 
 
 class BurstInputs:
@@ -52,57 +51,67 @@ class BurstInputs:
             for index in range(options.storage_nodes)
         )
         training = replace(Parameters().training, shard_sequence_count=SHARD.sequence_count)
-        genesis = world.build_genesis(options.validators, Parameters(training=training), spec=spec)
+        parameters = Parameters(
+            training=training, committee_size=9, quorum_size=5, max_workers=options.workers
+        )
+        genesis = world.build_genesis(options.validators, parameters, spec=spec)
         machine = StateMachine(world.encode_genesis(genesis), world.SECRET)
         machine.apply_batch(Batch(0, [SetStorageNodes(world.STORAGE_NODES)]))
         self.opening = machine.get_opening()
-        self.has_previews = has_previews(self.opening.parameters, spec.value_count)
+        quota = compute_vetted_quota(spec, parameters, options.validators)
+        screened_count = min(options.workers, round(options.workers * (1 - VETTED_SHARE)) + quota)
+        self.rules = compute_rules(spec, self.opening, screened_count)
 
         values = np.random.default_rng(0).integers(-100, 100, spec.value_count, np.int16)
         row_gains = np.arange(SHARD.sequence_count, dtype=np.int32)
         self.gradient = self._add_blob(encode_mean(values))
         self._declarations = self._add_blob(row_gains.tobytes())
-        self._scored_count = options.workers * Parameters().committee_size // options.validators
-        self._summed_count = round(options.workers / options.validators / RELIABLE_SHARE)
-        preview = encode_preview(SEED, PreviewFormat.ROUNDED, values, row_gains)
-        self._previews = self._add_variants(preview, self._scored_count)
-        update_count = self._summed_count if self.has_previews else self._scored_count
-        self._updates = self._add_variants(encode_update(spec, values, row_gains), update_count)
+        seat_share = parameters.committee_size / options.validators
+        update, self._measured_blobs = encode_update(spec, values, row_gains), []
+        for is_screened, count in (True, screened_count), (False, options.workers - screened_count):
+            arguments = (parameters, spec, SEED, SHARD.sequence_count, update)
+            data = derive_measured_file(*arguments, is_screened=is_screened)
+            blobs = self._add_variants(data, round(count * seat_share))
+            self._measured_blobs += [(blob, is_screened, data is not update) for blob in blobs]
+        summed_count = options.workers * VETTED_SHARE / options.validators / RELIABLE_SHARE
+        self._summed_blobs = self._add_variants(update, round(summed_count))
 
     def draw_reveals(self, seed, burst_s):
         """Return a round's reveals in order; 70% start in the last `burst_s`, at a rising rate."""
         rng, count = np.random.default_rng(seed), self.options.workers
         early_s = rng.uniform(burst_s, burst_s + self.options.early_s, count * 3 // 10)
         late_s = rng.triangular(1, 1, burst_s, count - len(early_s))
-        scored = rng.permutation(count)[: self._scored_count].tolist()
-        summed = rng.permutation(count).tolist() if self.has_previews else scored
-        blobs = dict(zip(summed, self._updates, strict=False))
+        scored, summed = (rng.permutation(count).tolist() for _ in range(2))
         updates = {
             index: tasks.UpdateRevealed(
                 index,
                 SHARD,
-                blobs.get(index, preview),
+                blob,
                 hash_tagged("check-seed", seed, index),
-                preview if self.has_previews else None,
+                blob if is_preview else None,
+                is_screened,
             )
-            for index, preview in zip(scored, self._previews, strict=True)
+            for index, (blob, is_screened, is_preview) in zip(
+                scored, self._measured_blobs, strict=False
+            )
         }
         terms = {
-            index: tasks.SumInput(blobs[index], 0, self.spec.value_count, 500, SHARD.sequence_count)
-            for index in summed[: self._summed_count]
+            index: tasks.SumInput(blob, 0, self.spec.value_count, 500, SHARD.sequence_count)
+            for index, blob in zip(summed, self._summed_blobs, strict=False)
         }
         return [
-            Reveal(lead_s, updates.get(index), terms.get(index), rng.random() < ACCEPTED_SHARE)
+            Reveal(lead_s, updates.get(index), terms.get(index))
             for index, lead_s in enumerate(sorted([*early_s, *late_s], reverse=True))
         ]
 
     def list_commits(self, reveals):
-        seeds = (reveal.update.check_seed for reveal in reveals if reveal.update)
+        updates = (reveal.update for reveal in reveals if reveal.update)
+        seeds = (update.check_seed for update in updates if update.is_screened)
         return tuple(tasks.AssignedCommit(SHARD, self._declarations, seed) for seed in seeds)
 
     def _add_variants(self, data, count):
         head, tail = data[:VARIANT_OFFSET], memoryview(data)[VARIANT_OFFSET + 2 :]
-        return [self._add_blob(head, index.to_bytes(2), tail) for index in range(count)]
+        return [self._add_blob(head, len(self.blob_parts).to_bytes(2), tail) for _ in range(count)]
 
     def _add_blob(self, *parts):
         hasher = blake3()
@@ -124,7 +133,7 @@ def serve_blobs(options, spec, address, namespace_path, credentials):
         parts, response = inputs.blob_parts[request.match_info["digest"]], web.StreamResponse()
         response.content_length = sum(map(len, parts))
         await response.prepare(request)
-        with contextlib.suppress(ConnectionError):  # the download of a rejected update is cancelled
+        with contextlib.suppress(ConnectionError):  # the validator has exited
             for part in parts:
                 async for chunk in split_buffer(part):
                     await response.write(chunk)
