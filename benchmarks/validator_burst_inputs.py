@@ -60,7 +60,8 @@ class BurstInputs:
         self.opening = machine.get_opening()
         quota = compute_vetted_quota(spec, parameters, options.validators)
         screened_count = min(options.workers, round(options.workers * (1 - VETTED_SHARE)) + quota)
-        self.rules = compute_rules(spec, self.opening, screened_count)
+        unscreened_count = options.workers - screened_count
+        self.rules = compute_rules(spec, self.opening, screened_count, unscreened_count)
 
         values = np.random.default_rng(0).integers(-100, 100, spec.value_count, np.int16)
         row_gains = np.arange(SHARD.sequence_count, dtype=np.int32)
@@ -68,7 +69,7 @@ class BurstInputs:
         self._declarations = self._add_blob(row_gains.tobytes())
         seat_share = parameters.committee_size / options.validators
         update, self._measured_blobs = encode_update(spec, values, row_gains), []
-        for is_screened, count in (True, screened_count), (False, options.workers - screened_count):
+        for is_screened, count in (True, screened_count), (False, unscreened_count):
             arguments = (parameters, spec, SEED, SHARD.sequence_count, update)
             data = derive_measured_file(*arguments, is_screened=is_screened)
             blobs = self._add_variants(data, round(count * seat_share))

@@ -196,6 +196,14 @@ def test_default_evidence_equals_that_of_version_2(length, validator_count):
         assert new[:4] == pytest.approx(old[:4], rel=0.02)
 
 
+@pytest.mark.parametrize("commit_count", [50, 2000, 20_000, 100_000])
+def test_unscreened_updates_save_their_evidence_down_to_a_row_and_its_slice(commit_count):
+    spec, screened_count = replace(SPEC, sequence_length=128), min(6000, commit_count // 3)
+    plan = plan_evidence(spec, PARAMETERS, 400, screened_count, commit_count - screened_count)
+    assert plan[:5] == plan_evidence(spec, PARAMETERS, 400, min(20_000, commit_count))[:5]
+    assert plan.row_check_percent >= 100 and plan.slice_length >= 85
+
+
 def test_fewer_than_800_updates_are_screened_by_12_validators_of_a_large_model():
     spec = replace(SPEC, sequence_length=128, batch_sequence_count=16)
     assert (

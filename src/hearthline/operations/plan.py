@@ -161,7 +161,7 @@ def compute_plan(deployment: Deployment) -> Plan:
     loss_count = len(procedure.step_candidates) + 2  # with step 0 and the evaluation set
     vote_count = colluder_count + loss_count * MAX_STEP_PART_COUNT
 
-    evidence = plan_evidence(spec, parameters, count, screened_count)
+    evidence = plan_evidence(spec, parameters, count, screened_count, worker_count - screened_count)
     jury_share = min(parameters.jury_size, count) / count
     token_count = evidence.tokens_per_validator
     token_count += round(colluder_count * jury_share * evidence.tokens_per_update)

@@ -210,7 +210,8 @@ def _check_opening(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
     if opening.procedure != compute_procedure(parameters, opening.schedule):
         yield "the training procedure does not follow from the parameters and the schedule"
     screened_count = sum(update.is_screened for update in body.updates)
-    if body.challenge.rules != compute_rules(spec, opening, screened_count):
+    unscreened_count = len(body.updates) - screened_count
+    if body.challenge.rules != compute_rules(spec, opening, screened_count, unscreened_count):
         yield "the scoring rules do not follow from the opening"
     if opening.reward_budget > parameters.round_reward:
         yield f"reward_budget is {opening.reward_budget}, more than round_reward"

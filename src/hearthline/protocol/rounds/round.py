@@ -396,7 +396,7 @@ class Round:
         )
         if has_previews(opening.parameters, self._spec.value_count):
             self.screened_workers = frozenset(keys[index] for index in screened)
-        rules = compute_rules(self._spec, opening, len(screened))
+        rules = compute_rules(self._spec, opening, len(screened), len(keys) - len(screened))
         self.challenge = RoundChallenge(derive_challenge_seed(self.seed), rules)
         if shards:
             batches = self._take_batches(rules.gradient_batch_count)

@@ -1,8 +1,8 @@
 """Derives how many updates a round screens, and its evidence, limits and tolerances.
 
-Whatever sets an honest update's credit is fixed at the opening. The number of screened commitments,
-which anyone can inflate, only divides the tokens of the slice and of the row checks, down to a
-floor. That floor is a whole row per member. Other updates cost no model pass.
+Whatever sets an honest update's credit is fixed at the opening. The number of commitments, which
+anyone can inflate, only divides the tokens of the slice and of the row checks, down to a floor.
+That floor is a whole row per member. An update that is not screened costs no model pass.
 """
 
 from collections.abc import Iterable
@@ -153,8 +153,12 @@ def plan_evidence(
     parameters: Parameters,
     validator_count: int,
     screened_count: int,
+    unscreened_count: int = 0,
 ) -> EvidencePlan:
-    """Divide each validator's budget among its gradient tasks and its share of the updates."""
+    """Divide each validator's budget among its gradient tasks and its share of the updates.
+
+    Beyond `target`, the share of an unscreened update is saved instead of spent on the others.
+    """
     config, length = parameters.scoring, spec.sequence_length
     row_tokens, floor, target, budget_percent = _compute_update_costs(spec)
     validator_count = max(1, validator_count)
@@ -163,7 +167,10 @@ def plan_evidence(
     gradient_tokens *= _count_tasks(parameters, validator_count, batch_count)
     update_count = max(1, _count_tasks(parameters, validator_count, screened_count))
     budget = config.evaluation_budget * spec.batch_token_count
-    share = max(budget * budget_percent // (100 * update_count), target)
+    seat_count = max(
+        1, _count_tasks(parameters, validator_count, screened_count + unscreened_count)
+    )
+    share = max(budget * budget_percent // (100 * seat_count), target)
     share = max(floor, min(share, (budget - gradient_tokens) // update_count))
     slice_share = share * 2 * length // (2 * length + 3 * row_tokens)  # as in `target`
     slice_share = min(_MAX_SLICE_TOKEN_COUNT, slice_share, _MIN_SLICE_TOKEN_COUNT + share - floor)
@@ -247,14 +254,17 @@ def compute_loss_tolerance(reference: Reference, token_count: int) -> int:
     return max(LOSS_TOLERANCE, _compute_rounding_tolerance(reference, token_count))
 
 
-def compute_rules(spec: ModelSpec, opening: RoundOpening, screened_count: int) -> ScoringRules:
-    """Return the rules of the round of `opening`, which screens `screened_count` commitments."""
+def compute_rules(
+    spec: ModelSpec, opening: RoundOpening, screened_count: int, unscreened_count: int = 0
+) -> ScoringRules:
+    """Return the rules of the round of `opening`, for those numbers of commitments."""
     shard_count, validator_count = opening.procedure.shard_sequence_count, len(opening.validators)
     reference = relax_reference(opening.reference, opening.procedure)
     if opening.procedure.mode == "replayed" and has_unmeasured_data(opening):
         reference = replace(reference, excess=0)  # which switches the shard test off
     parameters = opening.parameters
-    rules = build_rules(spec, parameters, reference, shard_count, validator_count, screened_count)
+    counts = (shard_count, validator_count, screened_count, unscreened_count)
+    rules = build_rules(spec, parameters, reference, *counts)
     replay_count = count_announced_replays(parameters, validator_count, parameters.max_workers)
     requires_replay = not rules.is_training_open and can_outlast_report_delay(opening, replay_count)
     return replace(rules, requires_partial_shard_replay=requires_replay)
@@ -267,10 +277,11 @@ def build_rules(
     shard_sequence_count: int,
     validator_count: int,
     screened_count: int,
+    unscreened_count: int = 0,
 ) -> ScoringRules:
     """Return the rules for the given parts of an opening."""
     config = parameters.scoring
-    plan = plan_evidence(spec, parameters, validator_count, screened_count)
+    plan = plan_evidence(spec, parameters, validator_count, screened_count, unscreened_count)
     slice_tokens = plan.slice_sequence_count * plan.slice_length
     typical_count = min(shard_sequence_count, reference.sequence_count or shard_sequence_count)
     held_out_count = plan.gradient_batch_count * spec.batch_sequence_count
