@@ -166,6 +166,8 @@ async def measure_rounds(options, spec, address, directory, ca_file):
         for seed in options.seeds:
             round_ = ScriptedValidatorRound(inputs, directory, storage, threads)
             await asyncio.gather(round_.run_until_final(), measure_round(round_, seed))
+            del round_
+            await threads.release_memory()
             print(f"memory after the round {measure_memory(psutil.Process()) / 1e9:.2f} GB")
     threads.close()
 

@@ -4,7 +4,6 @@ import asyncio
 import gc
 import multiprocessing
 import os
-import weakref
 from concurrent.futures import ProcessPoolExecutor
 from unittest.mock import AsyncMock
 
@@ -15,20 +14,17 @@ from hearthline.model.memory import keep_freed_memory
 from hearthline.protocol.genesis import BlobRef
 from hearthline.validator.buffers import BufferStore
 from hearthline.validator.downloads import Downloads
+from hearthline.validator.threads import ModelThreads
+from tests.support.scoring import get_tiny_round
 
 
-async def test_reservation_frees_an_earlier_one_that_a_reference_cycle_holds(tmp_path):
-    previous, store = BufferStore(tmp_path), BufferStore(tmp_path)
-    await previous.reserve_memory(1024)
-    cycle = [await previous.add_buffer("update", b"values")]
-    cycle.append(cycle)
-    reservation = weakref.ref(cycle[0].obj)
-    gc.collect()  # moves `cycle` to the oldest generation, as a round's duration does
-    del cycle
-    previous.close()
-    await store.reserve_memory(1024)
-    store.close()
-    assert reservation() is None
+async def test_removed_buffer_makes_room_in_memory(tmp_path):
+    store = BufferStore(tmp_path / "missing", 8)
+    for key in range(3):
+        await store.add_buffer(key, b"values")
+        assert await store.get_buffer(key) == b"values"
+        store.remove_buffer(key)
+        assert await store.get_buffer(key) is None
 
 
 @pytest.mark.parametrize("fault", ["changed byte", "full disk"])
@@ -58,16 +54,22 @@ async def test_updates_need_no_writable_directory(tmp_path, monkeypatch, memory_
     store.close()
 
 
-def measure_retained_size(directory, size):
+def measure_retained_sizes(size):
+    """Return the growth of the process after a round has freed `size` bytes, and after release."""
     keep_freed_memory()
-    store, initial_size = BufferStore(directory), psutil.Process().memory_info().rss
-    asyncio.run(store.reserve_memory(size))
-    reserved_size = psutil.Process().memory_info().rss - initial_size
-    store.close()
-    return reserved_size, psutil.Process().memory_info().rss - initial_size
+    threads, process = ModelThreads(get_tiny_round().network, 1), psutil.Process()
+    asyncio.run(threads.release_memory())
+    initial_size, cycle = process.memory_info().rss, [b"x" * size]
+    cycle.append(cycle)
+    gc.collect()  # moves `cycle` to the oldest generation, as a round's duration does
+    del cycle
+    retained_size = process.memory_info().rss - initial_size
+    asyncio.run(threads.release_memory())
+    threads.close()
+    return retained_size, process.memory_info().rss - initial_size
 
 
-def test_closed_reservation_returns_to_the_operating_system(tmp_path):
+def test_memory_of_a_finished_round_returns_to_the_operating_system():
     with ProcessPoolExecutor(1, multiprocessing.get_context("spawn")) as executor:
-        sizes = executor.submit(measure_retained_size, tmp_path, 2**27).result()
+        sizes = executor.submit(measure_retained_sizes, 2**27).result()
     assert sizes[0] > 2**26 > sizes[1]

@@ -39,7 +39,6 @@ async def test_updates_past_the_memory_limit_are_kept_on_disk(tmp_path, monkeypa
     contents = [bytes([index]) * 10_000 for index in range(4)]
     store = buffers.BufferStore(tmp_path)
     cache = downloads.Downloads(SingleUseStorage(contents), store)
-    await store.reserve_memory(12_000)
     blobs = [BlobRef(compute_digest(data), len(data)) for data in contents]
     assert [bytes(await cache.fetch_update(blob)) for blob in blobs * 2] == contents * 2
     store.close()

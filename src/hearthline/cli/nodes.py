@@ -1,5 +1,6 @@
 """Commands that run one node: coordinator, storage, validator and worker."""
 
+import gc
 import logging
 import os
 import sys
@@ -148,6 +149,7 @@ def start_validator(
     from hearthline.local.signals import run_until_signal
     from hearthline.validator.node import run_validator
 
+    gc.freeze()  # a full collection would stall the round for 0.5 s on the imported modules
     run_until_signal(
         run_validator(
             urls,

@@ -235,6 +235,11 @@ class Network:
         logits: Tensor = self.model(input_ids=input_ids, use_cache=False).logits
         return logits
 
+    def clear_factors(self) -> None:
+        """Drop the references to the adapter of the last pass."""
+        for layer, *_ in self.layers:
+            layer.factors.clear()
+
     def _count_pass(self, _module: Any, inputs: tuple[Tensor, ...]) -> None:
         """Count a forward pass at its final hidden states, and each backward pass through them."""
         token_count = inputs[0].shape[:-1].numel()

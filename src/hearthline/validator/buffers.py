@@ -2,10 +2,7 @@
 
 import asyncio
 import contextlib
-import gc
-import mmap
 import os
-import sys
 import tempfile
 import threading
 from collections.abc import Hashable
@@ -13,12 +10,10 @@ from functools import cached_property
 from io import FileIO
 from pathlib import Path
 
-import numpy as np
-
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest, compute_digest
 
-MEMORY_LIMIT = 3 * 2**29  # bytes of updates and row gradients
+MEMORY_LIMIT = 3 * 2**29  # bytes of previews and row gradients
 
 
 class BufferStore:
@@ -28,7 +23,6 @@ class BufferStore:
         self._memory_limit = MEMORY_LIMIT if memory_limit is None else memory_limit
         self._in_memory: dict[Hashable, Buffer] = {}
         self._memory_size = 0
-        self._reserved = memoryview(b"")
         self._file_spans: dict[Hashable, tuple[int, int, Digest]] = {}  # offset, size, digest
         self._file_lock = threading.Lock()
         self._directory = directory
@@ -44,20 +38,8 @@ class BufferStore:
     def close(self) -> None:
         """Free all buffers."""
         self._in_memory.clear()
-        self._reserved = memoryview(b"")
         with self._file_lock:
             self._open_files.close()
-
-    async def reserve_memory(self, size: int) -> None:
-        """Prepare `size` bytes, within the memory limit. Call this once.
-
-        Writing to them now keeps page faults, which are slow in virtual machines, out of the burst.
-        """
-        # A finished round's tasks form reference cycles, and any slice keeps its whole reservation.
-        gc.collect()
-        size = min(size, self._memory_limit - self._memory_size)
-        self._memory_size += size
-        self._reserved = await asyncio.to_thread(_map_memory, size)
 
     async def get_buffer(self, key: Hashable) -> Buffer | None:
         """Return the buffer of `key`, if it is intact. One in the file is copied to memory."""
@@ -65,19 +47,19 @@ class BufferStore:
             return self._in_memory.get(key)
         return await asyncio.to_thread(self._read_from_file, *self._file_spans[key])
 
-    async def add_buffer(self, key: Hashable, data: Buffer) -> Buffer:
-        """Keep `data` under `key`, and return the kept copy."""
-        while (kept := self._in_memory.get(key)) is None:
-            if len(data) <= len(self._reserved):
-                self._in_memory[key] = buffer = self._reserved[: len(data)]
-                buffer[:], self._reserved = data, self._reserved[len(data) + -len(data) % 64 :]
-            elif self._memory_size + len(data) <= self._memory_limit:
-                self._memory_size += len(data)
-                self._in_memory[key] = data
-            else:
-                await asyncio.to_thread(self._append_to_file, key, data)
-                return data
-        return kept
+    async def add_buffer(self, key: Hashable, data: Buffer) -> None:
+        """Keep `data` under `key`."""
+        if key in self._in_memory:
+            return
+        if self._memory_size + len(data) <= self._memory_limit:
+            self._memory_size += len(data)
+            self._in_memory[key] = data
+        else:
+            await asyncio.to_thread(self._append_to_file, key, data)
+
+    def remove_buffer(self, key: Hashable) -> None:
+        """Free the memory of `key` for later buffers, which then cause no page faults."""
+        self._memory_size -= len(self._in_memory.pop(key, b""))
 
     def _read_from_file(self, offset: int, size: int, digest: Digest) -> bytes | None:
         with contextlib.suppress(OSError):
@@ -93,13 +75,3 @@ class BufferStore:
             while remaining:
                 remaining = remaining[self._file.write(remaining) :]
             self._file_spans[key] = offset, len(data), compute_digest(data)
-
-
-def _map_memory(size: int) -> memoryview:
-    """Return `size` resident bytes outside the heap, which would not reuse so large a free span."""
-    mapping = mmap.mmap(-1, max(1, size), access=mmap.ACCESS_COPY)
-    if sys.platform == "linux":
-        with contextlib.suppress(OSError):
-            mapping.madvise(mmap.MADV_HUGEPAGE)
-    np.frombuffer(mapping, np.uint8).fill(0)
-    return memoryview(mapping)[:size]

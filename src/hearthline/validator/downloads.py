@@ -1,4 +1,4 @@
-"""Downloads of a round's blobs. Updates are kept for confirmations and for their leaf's sum."""
+"""Downloads of a round's blobs. A screened update is kept for repeated row checks."""
 
 import asyncio
 import contextlib
@@ -52,5 +52,9 @@ class Downloads:
             else:
                 data = await self._storage.fetch_preview(blob) or await compute_preview()
             with contextlib.suppress(OSError):  # on a full disk, each use downloads it again
-                return await self._buffers.add_buffer(blob.digest, data)
+                await self._buffers.add_buffer(blob.digest, data)
             return data
+
+    def release_update(self, blob: BlobRef) -> None:
+        """Stop keeping `blob`."""
+        self._buffers.remove_buffer(blob.digest)

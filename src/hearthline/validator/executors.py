@@ -5,6 +5,8 @@ downloads. A child also uses the processor's fastest kernels, since it never rep
 """
 
 import asyncio
+import contextlib
+import gc
 import logging
 import multiprocessing
 import os
@@ -20,7 +22,7 @@ from typing import Any, TypeVar, TypeVarTuple
 
 from hearthline.model import PINNED_KERNELS
 from hearthline.model.kernels import set_thread_count
-from hearthline.model.memory import keep_freed_memory
+from hearthline.model.memory import keep_freed_memory, release_freed_memory
 from hearthline.model.network import Network
 from hearthline.model.scorer import UpdateScorer
 from hearthline.protocol.errors import HearthlineError
@@ -39,10 +41,9 @@ _logger = logging.getLogger(__name__)
 class _ModelState:
     """What the jobs of one executor share."""
 
-    scorer: UpdateScorer
-
     def __init__(self, network: Network) -> None:
         self.network = network
+        self.scorer: UpdateScorer | None = None
 
     def call_with_network(self, function: Callable[..., ResultT], *arguments: object) -> ResultT:
         return function(self.network, *arguments)
@@ -52,6 +53,11 @@ class _ModelState:
 
     def set_scorer(self, create_scorer: ScorerFactory) -> None:
         self.scorer = create_scorer(self.network)
+
+    def release_memory(self) -> None:
+        self.scorer = None
+        self.network.clear_factors()
+        release_freed_memory()
 
 
 class ModelExecutor:
@@ -86,6 +92,13 @@ class ModelExecutor:
         """Call `function` with the result of `create_scorer`, which is kept for later calls."""
         result: ResultT = await self._start_job(create_scorer, function, *arguments)
         return result
+
+    async def release_memory(self) -> None:
+        """Free the scorer, and return unused memory to the operating system."""
+        async with self._lock:
+            self._scorer_factory = None
+            with contextlib.suppress(BrokenProcessPool):  # the next job replaces the process
+                await self._call_method(_ModelState.release_memory)
 
     async def _start_job(self, create_scorer: ScorerFactory | None, *call: object) -> Any:
         def finish_job(job: asyncio.Task[Any]) -> None:
@@ -182,6 +195,7 @@ def _initialize_child(create_network: Callable[[], Network], shared: Any) -> Non
     keep_freed_memory()
     set_thread_count(1)
     _Child.state, _Child.shared = _ModelState(create_network()), memoryview(shared).cast("B")
+    gc.freeze()  # full collections then skip the imported modules
 
 
 def _exit_with_parent() -> None:

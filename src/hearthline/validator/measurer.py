@@ -210,9 +210,14 @@ class Measurer:
     async def _score_update(self, update: UpdateRevealed) -> Row:
         if update.is_screened:
             return await self._screen_update(update)
-        await self._fetch_file(update)
-        await asyncio.shield(self._meter)  # until then, only the bounded buffers hold the file
-        return (*await self._measure_gain(update, await self._fetch_file(update)), *RowCheck())
+        if not self._meter.done():  # until then, only the bounded buffers may hold the file
+            await self._fetch_file(update)
+            await asyncio.shield(self._meter)
+        data = await self._fetch_file(update)
+        self._downloads.release_update(update.measured_blob)
+        row = (*await self._measure_gain(update, data), *RowCheck())
+        self._rows_by_file[update.shard, update.measured_blob.digest] = row
+        return row
 
     async def _screen_update(self, update: UpdateRevealed) -> Row:
         key = hash_tagged(

@@ -101,6 +101,7 @@ async def run_validator(
                         loader,
                     )
                     is_exact = await run_preflight(context)
+                await threads.release_memory()
                 follower.set_threads(threads)  # any earlier, a sealed round would pause the test
                 job_stack.callback(follower.set_threads, None)
                 sender.is_starting = False
@@ -198,6 +199,7 @@ async def _serve_rounds(
                 with recorder.record_round(context, number):
                     await create_round(opening).run_until_final()
                 _logger.info("served round %d", number)
+                await context.threads.release_memory()
             else:
                 _logger.info("key %s has no active stake in round %d", context.key, number)
             served_number = number

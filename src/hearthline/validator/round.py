@@ -17,13 +17,10 @@ from hearthline.model.network import compute_merged_loss, count_targets, quantiz
 from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge_kernels import apply_mean
-from hearthline.protocol.arithmetic.previews import compute_measured_size, has_previews
+from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.arithmetic.tensors import decode_mean, encode_sum
 from hearthline.protocol.committees import tasks
-from hearthline.protocol.committees.costs import (
-    compute_row_gradients_size,
-    compute_updates_per_validator,
-)
+from hearthline.protocol.committees.costs import compute_updates_per_validator
 from hearthline.protocol.committees.input_digests import FeedState, InputDigests, build_claim
 from hearthline.protocol.committees.messages import Report, encode_rows
 from hearthline.protocol.committees.votes import Row
@@ -306,13 +303,6 @@ class ValidatorRound:
         count = compute_updates_per_validator(
             opening.parameters, len(opening.validators), commit_count
         )
-        measure = functools.partial(
-            compute_measured_size, opening.parameters, self.spec.value_count
-        )
-        size = len(commits) * measure(is_screened=True)
-        size += max(0, count - len(commits)) * measure(is_screened=False)
-        gradients_size = compute_row_gradients_size(self.spec, (await self.fetch_challenge()).rules)
-        await self._buffers.reserve_memory(size + len(commits) * gradients_size)
         training_size = sum(item.training.size for item in opening.data if not item.is_withdrawn)
         if WHOLE_TRAINING_SET_DIVISOR * training_size <= count * 2 * self.spec.value_count:
             await context.assets.prefetch_segments(opening.data)

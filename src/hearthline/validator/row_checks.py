@@ -72,6 +72,7 @@ class RowChecks:
         if seed in self._precomputations:
             await self._precomputations[seed].wait()
         if (stored := await self._buffers.get_buffer(selection)) is not None:
+            self._buffers.remove_buffer(selection)
             return CheckInputs(selection, np.frombuffer(stored, np.uint8))
         arguments = (adapter, await self._fetch_tokens(selection), seed)
         async with self._context.threads.reserve_executor(priority) as executor:

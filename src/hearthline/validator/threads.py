@@ -4,6 +4,7 @@ import asyncio
 import contextlib
 import copy
 import enum
+import gc
 import heapq
 import itertools
 import threading
@@ -13,11 +14,14 @@ from concurrent.futures import ThreadPoolExecutor
 from typing import TypeVar, TypeVarTuple
 
 from hearthline.model.kernels import set_thread_count
+from hearthline.model.memory import release_freed_memory
 from hearthline.model.network import Network
 from hearthline.validator.executors import ChildExecutor, ModelExecutor
 
 ResultT = TypeVar("ResultT")
 ArgumentTs = TypeVarTuple("ArgumentTs")
+
+_REPLAY_IDLE_S = 3.0  # after which the memory of replays is released
 
 
 class JobPriority(enum.IntEnum):
@@ -72,6 +76,7 @@ class ModelThreads:
         self._changed = threading.Condition()
         self._pause_count = 0
         self._cancellation = threading.Event()  # of the running replay
+        self._release_timer: asyncio.TimerHandle | None = None
 
     @property
     def token_count(self) -> int:
@@ -97,9 +102,16 @@ class ModelThreads:
     def close(self) -> None:
         """Cancel all work without waiting, since a thread may be waiting for the event loop."""
         self._cancel_replay(self._cancellation)
+        self._cancel_release()
         self._replay_executor.shutdown(wait=False, cancel_futures=True)
         for executor in self.executors:
             executor.close()
+
+    async def release_memory(self) -> None:
+        """Return what finished work has used to the operating system."""
+        gc.collect()  # the tasks of a round form reference cycles
+        await asyncio.gather(*(executor.release_memory() for executor in self.executors))
+        await asyncio.to_thread(release_freed_memory)
 
     def change_pause_count(self, change: int) -> None:
         """Add `change` to the number of reasons for which replays pause."""
@@ -148,10 +160,24 @@ class ModelThreads:
             self._cancellation = cancellation
             return function(self._replay_network)
 
+        self._cancel_release()
         try:
             return await asyncio.wrap_future(self._replay_executor.submit(run_function))
         finally:
             self._cancel_replay(cancellation)
+            self._cancel_release()
+            loop = asyncio.get_running_loop()
+            self._release_timer = loop.call_later(_REPLAY_IDLE_S, self._release_replay_memory)
+
+    def _cancel_release(self) -> None:
+        if self._release_timer is not None:
+            self._release_timer.cancel()
+
+    def _release_replay_memory(self) -> None:
+        if not self._pause_count:  # otherwise a round is busy, and reuses the memory
+            with contextlib.suppress(RuntimeError):  # it is shut down
+                self._replay_executor.submit(self._replay_network.clear_factors)
+                self._replay_executor.submit(release_freed_memory)
 
     def _assign_executors(self) -> None:
         while self._idle_executors and self._waiters:
