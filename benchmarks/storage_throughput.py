@@ -19,6 +19,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import msgspec
+import numpy as np
 import psutil
 from blake3 import blake3
 from msgspec.structs import replace
@@ -26,12 +27,15 @@ from msgspec.structs import replace
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.local.storage import run_storage_process
+from hearthline.protocol.arithmetic.packed_updates import encode_smaller_update
 from hearthline.protocol.arithmetic.preview_codec import encode_preview
 from hearthline.protocol.arithmetic.previews import choose_preview_format
-from hearthline.protocol.arithmetic.tensors import decode_update
+from hearthline.protocol.arithmetic.tensors import decode_update, encode_update
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.genesis import BlobRef
 from tests.support.storage_cluster import PARAMETERS, run_cluster
+
+VALUE_DEVIATION = 340  # such values pack to 0.70 of their size, like trained ones
 
 
 def build_suffix(index):
@@ -52,7 +56,7 @@ def run_node(pool, name, is_screened):
 
 
 class Client:
-    """Uploads to one node and reads from it. Updates differ only in their last two values."""
+    """Uploads to one node and reads from it. Updates differ only in their suffix."""
 
     def __init__(self, address, context, prefix):
         self._address, self._context, self._prefix = address, context, prefix
@@ -92,11 +96,14 @@ async def measure_phases(directory, options):
     async with run_cluster(
         directory, options.processes, value_count, uses_tls=True, start_storage=start_storage
     ) as cluster:
-        prefix = cluster.build_update()[: -len(build_suffix(0))]
+        values = np.random.default_rng(0).normal(0, VALUE_DEVIATION, value_count).astype(np.int16)
+        encode = encode_update if options.plain else encode_smaller_update
+        prefix = cluster.build_update(values, encode)[: -len(build_suffix(0))]
         hasher, indexes = blake3(prefix), range(phase_length * (options.phases + 1) + 1)
         digests = [hasher.copy().update(build_suffix(index)).hexdigest() for index in indexes]
         submissions = await cluster.open_reveal_window(
             [BlobRef(digest, len(prefix) + len(build_suffix(0))) for digest in digests],
+            are_packed=not options.plain,
             commit_window_ms=1000 + 8 * len(digests),
             replica_count=options.copies,
             min_preview_update_size=1 if options.preview_readers else 10**9,
@@ -148,6 +155,7 @@ def main():
     parser.add_argument("--copies", type=int, default=3)
     parser.add_argument("--readers", type=int, default=1, help="of each whole update")
     parser.add_argument("--preview-readers", type=int, default=5, help="0: derive no preview")
+    parser.add_argument("--plain", action="store_true", help="updates are not packed")
     parser.add_argument("--screened", action="store_true", help="previews are rounded, not folded")
     parser.add_argument("--clients", type=int, default=2, help="per process")
     parser.add_argument("--reveals", type=int, default=8, help="per client and phase")

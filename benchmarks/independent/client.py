@@ -189,7 +189,9 @@ class Client:
         for blob in filter(None, [body["opening"]["model"], header["model"], header["velocity"]]):
             await observer.fetch_blob(blob)
         values = [
-            wire.decode_tensor(await observer.fetch_blob(update["reveal"]), "update")
+            wire.decode_update(
+                observer.genesis["model"], await observer.fetch_blob(update["reveal"])
+            )
             for update in body["updates"]
             if update["weight"]
         ]

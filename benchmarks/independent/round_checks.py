@@ -104,7 +104,7 @@ def check_models(history):
             accepted = [update for update in record["body"]["updates"] if update["weight"]]
             weights = np.array([update["weight"] for update in accepted])
             values = [
-                wire.decode_tensor(history.read_blob(item["reveal"]), "update") for item in accepted
+                wire.decode_update(spec, history.read_blob(item["reveal"])) for item in accepted
             ]
             mean = (weights @ np.array(values, np.int64) + weights.sum() // 2) // weights.sum()
             for digest in history.list_responses(rf"/v1/means/{number}\?.*"):

@@ -4,6 +4,7 @@ import base64
 import io
 import itertools
 import json
+import math
 
 import numpy as np
 import safetensors.numpy
@@ -87,6 +88,22 @@ def encode_tensors(kind, tensors):
 def decode_model(spec, data):
     tensors = safetensors.numpy.load(data)
     return np.concatenate([tensors[tensor["name"]].ravel() for tensor in spec["layout"]])
+
+
+def decode_update(spec, data):
+    if not data.startswith(b"HLPACK01"):
+        return decode_tensor(data, "update")
+    value_count = sum(math.prod(tensor["shape"]) for tensor in spec["layout"])
+    file, groups = io.BytesIO(data[8:]), []
+    for start in range(0, value_count, 262_144):
+        length = -(-min(262_144, value_count - start) // 512) * 512
+        widths, low_bytes = file.read(length // 64), np.frombuffer(file.read(length), "u1")
+        for width, low in zip(widths, low_bytes.reshape(-1, 64), strict=True):
+            planes = np.frombuffer(file.read(8 * width), "u1").reshape(width, 1, 8)
+            bits = np.unpackbits(planes, axis=1, bitorder="little").reshape(width, 64)
+            weights = 256 << np.arange(width)
+            groups.append(low + weights[:-1] @ bits[:-1] - weights[-1] * bits[-1])
+    return np.concatenate(groups)[:value_count].astype(np.int16)
 
 
 def decode_tensor(data, name):

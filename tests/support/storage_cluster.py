@@ -249,23 +249,25 @@ class StorageCluster:
             lambda status: status.now_ms >= status.reveal_deadline_ms + offset_ms
         )
 
-    def build_update(self, values=None):
+    def build_update(self, values=None, encode=tensors.encode_update):
         """Return an update that the scripted validator accepts, by default of random `values`."""
         if values is None:
             values = self._rng.integers(-3000, 3000, self.spec.value_count, np.int16)
         while True:
             gains = self._rng.integers(0, 1000, PARAMETERS.training.shard_sequence_count, np.int32)
-            data = tensors.encode_update(self.spec, values, gains)
+            data = encode(self.spec, values, gains)
             if world.compute_true_measurement(compute_digest(data)).gain > world.REFERENCE.gain / 4:
                 return data
 
-    def sign_submission(self, round_number, model, data):
+    def sign_submission(self, round_number, model, data, is_packed=False):
         """`data` is an update, or only the `BlobRef` of one whose row gains are 0."""
         signing_key, pool_id = SigningKey.generate(), self.pool.pool_id
         blob = data if isinstance(data, BlobRef) else BlobRef(compute_digest(data), len(data))
         count = PARAMETERS.training.shard_sequence_count
         digest = compute_digest(bytes(4 * count) if data is blob else data[-4 * count :])
         reveal = Reveal(round_number, blob.digest, blob.size, os.urandom(32).hex(), digest)
+        if is_packed or (data is not blob and tensors.is_packed_update(data)):
+            reveal = replace(reveal, packed_sequence_count=count)
         commitment = compute_commitment(pool_id, model.digest, get_public_key(signing_key), reveal)
         commit = Commit(round_number, commitment, count, digest)
         bodies = (Reservation(round_number, 0), commit, reveal)
@@ -276,7 +278,7 @@ class StorageCluster:
         await self.coordinator.append_entries([entries.SkipRounds(status.round_number + 1)])
         return status
 
-    async def open_reveal_window(self, updates=1, **overrides):
+    async def open_reveal_window(self, updates=1, are_packed=False, **overrides):
         """Commit `updates` (files, or their count) in a new round and wait for its reveal phase."""
         if isinstance(updates, int):
             updates = [self.build_update() for _ in range(updates)]
@@ -285,7 +287,8 @@ class StorageCluster:
             status = await self.abandon_round()
             self.round_number = max(status.round_number, self.round_number) + 1
             submissions = [
-                self.sign_submission(self.round_number, status.model, data) for data in updates
+                self.sign_submission(self.round_number, status.model, data, are_packed)
+                for data in updates
             ]
             await self.coordinator.append_entries(
                 [entries.SetParameters(parameters), entries.SetPaused(False)]

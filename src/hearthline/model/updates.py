@@ -8,7 +8,7 @@ from torch import Tensor
 from hearthline.model.adapter import Adapter, dequantize_update
 from hearthline.model.kernels import use_reproducible_kernels
 from hearthline.model.network import Network, compute_token_losses, trim_padding
-from hearthline.protocol.arithmetic.tensors import encode_update
+from hearthline.protocol.arithmetic.packed_updates import encode_smaller_update
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ROW_GAIN_RANGE, ROW_GAIN_UNIT
 from hearthline.protocol.tokens import Tokens
 
@@ -49,4 +49,5 @@ def build_update_file(
     network: Network, adapter: Adapter, values: NDArray[np.int16], tokens: Tokens
 ) -> bytes:
     """Return the reveal for the update `values`. `tokens` are the trained rows of the shard."""
-    return encode_update(network.spec, values, measure_row_gains(network, adapter, values, tokens))
+    row_gains = measure_row_gains(network, adapter, values, tokens)
+    return encode_smaller_update(network.spec, values, row_gains)

@@ -27,6 +27,7 @@ from hearthline.protocol.arithmetic.tensors import (
     encode_mean,
     encode_model,
     encode_velocity,
+    is_packed_update,
 )
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import Digest, compute_digest
@@ -111,7 +112,7 @@ async def check_audit_targets(
         except MissingBlobError:
             missing_count += 1
             return
-        values = _get_values(spec, data)
+        values = await asyncio.to_thread(_get_values, spec, count, data)
         if target.sketch != await asyncio.to_thread(compute_sketch, body.challenge.seed, values):
             raise HearthlineError(f"{name} has another sketch than its update")
 
@@ -119,8 +120,10 @@ async def check_audit_targets(
     return missing_count
 
 
-def _get_values(spec: ModelSpec, data: Buffer) -> NDArray[np.int16]:
-    """Unlike `decode_update`, accept a file whose row count differs from the committed one."""
+def _get_values(spec: ModelSpec, sequence_count: int, data: Buffer) -> NDArray[np.int16]:
+    """Unlike `decode_update`, accept a plain file whose row count is not `sequence_count`."""
+    if is_packed_update(data):
+        return decode_update(spec, sequence_count, data)[0]
     return np.frombuffer(data, "<i2", spec.value_count, 8 + int.from_bytes(data[:8], "little"))
 
 
@@ -141,7 +144,8 @@ async def check_duplicates(
         reveal = body.updates[index].reveal
         assert reveal is not None  # `find_stored_problems` has checked the indexes
         data = await fetch_recorded_blob(storage, reveal, f"update {index}")
-        return compute_digest(_get_values(spec, data).tobytes())
+        count = body.updates[index].commit.body.sequence_count
+        return compute_digest(_get_values(spec, count, data).tobytes())
 
     for index, equal_index in equal_pairs:
         if await hash_values(index) != await hash_values(equal_index):

@@ -45,6 +45,8 @@ class Reveal(Signable, frozen=True):
     salt: Digest
     # The commit's. The storage node compares it with the row gains in the uploaded file.
     declarations_digest: Digest | None = None
+    # The commit's `sequence_count`, only for a packed file, whose size does not show it.
+    packed_sequence_count: Count | msgspec.UnsetType = msgspec.UNSET
 
 
 class Receipt(Signable, frozen=True):

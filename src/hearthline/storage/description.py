@@ -10,19 +10,25 @@ from functools import partial
 from pathlib import Path
 from typing import NamedTuple
 
+import msgspec
 import numpy as np
 from blake3 import blake3
 from numpy.typing import NDArray
 
 from hearthline.client.storage import MAX_SMALL_PREVIEW_SIZE
+from hearthline.protocol.arithmetic.packed_updates import PackedUpdateParser
 from hearthline.protocol.arithmetic.preview_codec import create_preview_encoder
 from hearthline.protocol.arithmetic.previews import CHUNK_LENGTH
-from hearthline.protocol.arithmetic.tensors import find_update_header
+from hearthline.protocol.arithmetic.tensors import (
+    PACKED_UPDATE_HEADER,
+    build_update_header,
+    find_update_header,
+)
 from hearthline.protocol.arithmetic.update_sketch import ChecksumAndSketchBuilder
 from hearthline.protocol.crypto import Digest, Signed, compute_digest
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.messages import Reveal
 from hearthline.storage.bodies import VectorParser
 from hearthline.storage.context import NodeContext, RoundSeeds
@@ -42,6 +48,18 @@ class UpdateDescription(NamedTuple):
     preview: BlobRef | None
 
 
+def find_update_layout(spec: ModelSpec, reveal: Reveal) -> tuple[bytes, int]:
+    """Return the header of the file of `reveal`, and the offset of its row gains."""
+    if (count := reveal.packed_sequence_count) is msgspec.UNSET:
+        if header := find_update_header(spec, reveal.size):
+            return header, len(header) + 2 * spec.value_count
+    elif spec.value_count < reveal.size - 4 * count and (
+        reveal.size <= build_update_header(spec, count)[1]
+    ):
+        return PACKED_UPDATE_HEADER, reveal.size - 4 * count
+    raise RefusedError(ErrorCode.MALFORMED, f"no update of this pool has {reveal.size} bytes")
+
+
 class UpdateDescriber:
     """Consumes the update of `message`, which is being written to `path` or is already there."""
 
@@ -49,18 +67,18 @@ class UpdateDescriber:
         self, context: NodeContext, seeds: RoundSeeds, message: Signed[Reveal], path: Path
     ) -> None:
         spec, is_screened = context.spec, message.key in seeds.screened_workers
-        if (header := find_update_header(spec, message.body.size)) is None:
-            raise RefusedError(ErrorCode.UNAVAILABLE, "the pool's job has changed")
+        header, self._row_gains_offset = find_update_layout(spec, message.body)
         self._store, self._reveal, self._path = context.store, message.body, path
         self._builder = ChecksumAndSketchBuilder(seeds.checksum, seeds.challenge)
         self._encoder = create_preview_encoder(
             context.parameters, spec.value_count, seeds.challenge, is_screened=is_screened
         )
-        self._parser: VectorParser | None = VectorParser(
-            header, "<i2", spec.value_count, self._add_values, CHUNK_LENGTH
+        self._parser: VectorParser | PackedUpdateParser | None = (
+            PackedUpdateParser(spec.value_count, self._row_gains_offset, self._add_values)
+            if header == PACKED_UPDATE_HEADER
+            else VectorParser(header, "<i2", spec.value_count, self._add_values, CHUNK_LENGTH)
         )
         self._size = 0
-        self._row_gains_offset = len(header) + 2 * spec.value_count
         self._row_gains = bytearray()
         self._hasher: blake3 | None = None  # only if the first bytes came from the disk
         self._results: tuple[int, bytes] | None = None

@@ -7,13 +7,12 @@ from collections.abc import AsyncIterator, Awaitable, Callable
 
 from blake3 import blake3
 
-from hearthline.protocol.arithmetic.tensors import find_update_header
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.storage.bodies import check_header
 from hearthline.storage.context import NodeContext, RoundSeeds
-from hearthline.storage.description import UpdateDescriber
+from hearthline.storage.description import UpdateDescriber, find_update_layout
 from hearthline.storage.ingress import Chunk
 from hearthline.storage.orphans import RevealKey, get_reveal_key
 from hearthline.storage.replication import RevealCopies
@@ -41,20 +40,16 @@ class Upload:
     """The received prefix of one update, and the work that has begun on it."""
 
     def __init__(self, context: NodeContext, message: Signed[Reveal]) -> None:
-        spec, size = context.spec, message.body.size
-        if (header := find_update_header(spec, size)) is None:
-            raise RefusedError(ErrorCode.MALFORMED, f"no update of this pool has {size} bytes")
+        self._header, self._row_gains_offset = find_update_layout(context.spec, message.body)
         self.message = message
         self.key = get_reveal_key(message)
-        self.file = context.store.disk.create_partial_file(size)
+        self.file = context.store.disk.create_partial_file(message.body.size)
         self.describer: UpdateDescriber | None = None
         self.copies = RevealCopies()
         self.timer = StageTimer()
         self.start_s = time.monotonic()
         self.arrival_ms = 0  # an upper bound of the pool time at which the prefix had arrived
         self._context = context
-        self._header = header
-        self._value_count = spec.value_count
         self._row_gains_hasher = blake3()
         self._request_scope: asyncio.Timeout | None = None
         self._interruption_reason = ""
@@ -121,7 +116,7 @@ class Upload:
             offset += len(data)
             check_header(self._header[file.size :], new_bytes)
             self.arrival_ms = max(self.arrival_ms, arrival_ms if new_bytes else 0)
-            gains_offset = max(0, len(self._header) + 2 * self._value_count - file.size)
+            gains_offset = max(0, self._row_gains_offset - file.size)
             self._row_gains_hasher.update(new_bytes[gains_offset:])
             file.append(new_bytes)
             if file.size < self.message.body.size:

@@ -4,7 +4,7 @@ import msgspec
 from nacl.signing import SigningKey
 
 from hearthline.client.wire import CommitRequest
-from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.protocol.arithmetic.tensors import Buffer, is_packed_update
 from hearthline.protocol.crypto import Digest, Signed, compute_digest, sign_message
 from hearthline.protocol.messages import Commit, Reveal, compute_commitment
 from hearthline.protocol.records import RoundOpening
@@ -36,7 +36,8 @@ def sign_submission(
     """Commit to the update file `data`. `salt` is 32 random bytes in hex."""
     declarations = bytes(data[len(data) - 4 * sequence_count :])  # the file ends with `row_gains`
     digest = compute_digest(declarations)
-    body = Reveal(opening.round_number, compute_digest(data), len(data), salt, digest)
+    packed_count = sequence_count if is_packed_update(data) else msgspec.UNSET
+    body = Reveal(opening.round_number, compute_digest(data), len(data), salt, digest, packed_count)
     reveal = sign_message(signing_key, pool_id, body)
     commitment = compute_commitment(pool_id, opening.model.digest, reveal.key, body)
     commit = Commit(opening.round_number, commitment, sequence_count, digest)

@@ -11,7 +11,7 @@ from hearthline.model.adapter import Adapter, dequantize_update, quantize_update
 from hearthline.model.scorer import compute_gain_gradient
 from hearthline.model.training import Trainer
 from hearthline.model.updates import build_update_file, measure_row_gains
-from hearthline.protocol.arithmetic.tensors import encode_update
+from hearthline.protocol.arithmetic.packed_updates import encode_smaller_update
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import count_training_sequences
 from hearthline.protocol.scoring.measurements import NORM_LIMIT_PERCENT, ROW_GAIN_UNIT
@@ -81,7 +81,8 @@ def build_submission(
     """Encode `vector`, scaled down to the round's `max_update_norm` if it exceeds that."""
     values = quantize_update(context.spec, vector, context.opening.reference.max_update_norm)
     gains = declare_gains(context, values, get_shard_tokens(context, key))
-    return Submission(key, label, variant, len(gains), encode_update(context.spec, values, gains))
+    data = encode_smaller_update(context.spec, values, gains)
+    return Submission(key, label, variant, len(gains), data)
 
 
 def build_honest_submission(

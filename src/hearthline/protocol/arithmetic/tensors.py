@@ -14,6 +14,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import ModelSpec
 
 SUM_DTYPES = ("<i2", "<i4", "<i8")
+PACKED_UPDATE_HEADER = b"HLPACK01"  # as the start of a safetensors file, an impossible length
 
 _DTYPE_NAMES = {"<i2": "I16", "<i4": "I32", "<i8": "I64", "<f4": "F32"}
 # One (tensor name, NumPy dtype string, shape) per tensor, in file order.
@@ -85,10 +86,19 @@ def encode_update(
     )
 
 
+def is_packed_update(data: Buffer) -> bool:
+    """Return whether `data` begins like a file of `packed_updates`."""
+    return data[: len(PACKED_UPDATE_HEADER)] == PACKED_UPDATE_HEADER
+
+
 def decode_update(
     spec: ModelSpec, sequence_count: int, data: Buffer
 ) -> tuple[NDArray[np.int16], NDArray[np.int32]]:
-    """Return views of the values and the declared row gains in `data`."""
+    """Return the values and the declared row gains in `data`; views, unless it is packed."""
+    if is_packed_update(data):  # only a process that reads one loads numba
+        from hearthline.protocol.arithmetic.packed_updates import unpack_update
+
+        return unpack_update(spec.value_count, sequence_count, data)
     payload = _get_payload("update", _get_update_schema(spec.value_count, sequence_count), data)
     values = np.frombuffer(payload, "<i2", spec.value_count)
     return values, np.frombuffer(payload[values.nbytes :], "<i4")

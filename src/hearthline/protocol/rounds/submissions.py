@@ -3,6 +3,8 @@
 import functools
 from typing import Literal
 
+import msgspec
+
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.crypto import Digest, PublicKey, Seed, Signed
 from hearthline.protocol.entries import CommitEntry, RevealEntry
@@ -153,9 +155,13 @@ def match_reveal(
     expected_size: int,
     message: Signed[Reveal],
 ) -> Refusal | None:
-    """Return None if `message` reveals `commit`, whose update has `expected_size` bytes."""
+    """Return None if `message` reveals `commit`, whose plain file has `expected_size` bytes."""
     reveal = message.body
-    if reveal.size != expected_size:
+    is_packed = reveal.packed_sequence_count is not msgspec.UNSET
+    if is_packed and reveal.packed_sequence_count != commit.sequence_count:
+        text = f"packed_sequence_count must be the commit's sequence_count, {commit.sequence_count}"
+        return Refusal(ErrorCode.MALFORMED, text)
+    if reveal.size > expected_size or (reveal.size < expected_size and not is_packed):
         code = ErrorCode.TOO_LARGE if reveal.size > expected_size else ErrorCode.MALFORMED
         return Refusal(code, f"the update has {reveal.size} bytes, expected {expected_size}")
     if commit.commitment != compute_commitment(pool_id, model_digest, message.key, reveal):
