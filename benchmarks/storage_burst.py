@@ -39,6 +39,8 @@ from hearthline.protocol.records import Phase
 from hearthline.service.connections import raise_open_file_limit
 from tests.support.storage_cluster import PARAMETERS, enable_tls, run_cluster, wait_until
 
+STARVATION_PERIOD_S = 0.1
+
 
 def build_update(template, index):
     """Return update `index`. Updates differ only in their last two values."""
@@ -155,6 +157,18 @@ def start_clients(cluster, network, options, template, submissions, deadline_s, 
     return paths
 
 
+async def starve_node(processes, name, deadline_s, options):
+    """Let the node `name` run for only a share of each period, as beside busy processes."""
+    await asyncio.sleep(deadline_s - options.fault_lead_s - time.monotonic())
+    while True:
+        processes.pause_node(name)
+        try:
+            await asyncio.sleep(STARVATION_PERIOD_S * (1 - options.starved_share))
+        finally:
+            processes.resume_node(name)
+        await asyncio.sleep(STARVATION_PERIOD_S * options.starved_share)
+
+
 async def run_round(cluster, network, options, seed):
     processes, template = cluster.processes, build_update(cluster.build_update(), 0)
     indexes = {
@@ -169,11 +183,17 @@ async def run_round(cluster, network, options, seed):
     status = await cluster.coordinator.get_status()
     deadline_s = time.monotonic() + (status.reveal_deadline_ms - status.now_ms) / 1000
     paths = start_clients(cluster, network, options, template, submissions, deadline_s, seed)
-    if options.fault:
+    if options.fault == "starve":
+        starvation = asyncio.create_task(
+            starve_node(processes, cluster.names[0], deadline_s, options)
+        )
+    elif options.fault:
         await asyncio.sleep(deadline_s - options.fault_lead_s - time.monotonic())
         getattr(processes, f"{options.fault}_node")(cluster.names.pop())
     await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
     seal_s = time.monotonic() - deadline_s
+    if options.fault == "starve":
+        starvation.cancel()
     nodes = [psutil.Process(processes.get_pid(name)) for name in cluster.names]
     cpu_s = sum(sum(node.cpu_times()[:2]) for node in nodes) / len(nodes)
     values = decode_update(cluster.spec, PARAMETERS.training.shard_sequence_count, template)[0]
@@ -274,7 +294,8 @@ def main():
     parser.add_argument("--readers", type=int, default=7, help="of each logged reveal")
     parser.add_argument("--voters", type=int, default=12, help="that fetch the mean at once")
     parser.add_argument("--vote-s", type=float, default=1, help="that they then need")
-    parser.add_argument("--fault", choices=["kill", "pause"], help="of one storage node")
+    parser.add_argument("--fault", choices=["kill", "pause", "starve"], help="of one storage node")
+    parser.add_argument("--starved-share", type=float, default=0.1, help="of its time that it runs")
     parser.add_argument("--fault-lead-s", type=float, default=5, help="fault to deadline")
     parser.add_argument("--processes", type=int, default=8, help="for workers and readers")
     parser.add_argument("--repeats", type=int, default=3)
