@@ -18,6 +18,7 @@ from hearthline.client.warmup import WARMUP_PATH
 from hearthline.local.event_loop import create_server_loop
 from hearthline.local.signals import run_until_signal
 from hearthline.protocol.arithmetic.preview_codec import derive_measured_file
+from hearthline.protocol.arithmetic.previews import choose_preview_format
 from hearthline.protocol.arithmetic.tensors import encode_mean, encode_update
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.crypto import hash_tagged
@@ -70,8 +71,10 @@ class BurstInputs:
         seat_share = parameters.committee_size / options.validators
         update, self._measured_blobs = encode_update(spec, values, row_gains), []
         for is_screened, count in (True, screened_count), (False, unscreened_count):
-            arguments = (parameters, spec, SEED, SHARD.sequence_count, update)
-            data = derive_measured_file(*arguments, is_screened=is_screened)
+            preview_format = choose_preview_format(
+                parameters, spec.value_count, is_screened=is_screened
+            )
+            data = derive_measured_file(SEED, preview_format, spec, SHARD.sequence_count, update)
             blobs = self._add_variants(data, round(count * seat_share))
             self._measured_blobs += [(blob, is_screened, data is not update) for blob in blobs]
         summed_count = options.workers * VETTED_SHARE / options.validators / RELIABLE_SHARE

@@ -38,6 +38,7 @@ from hearthline.protocol.arithmetic.merge import (
 )
 from hearthline.protocol.arithmetic.merge_kernels import compute_weighted_sum
 from hearthline.protocol.arithmetic.preview_codec import derive_measured_file
+from hearthline.protocol.arithmetic.previews import PreviewFormat, choose_preview_format
 from hearthline.protocol.arithmetic.sketch import compute_sketch, is_sketch_close
 from hearthline.protocol.arithmetic.tensors import Buffer, decode_update
 from hearthline.protocol.crypto import PublicKey, derive_seed, hash_tagged
@@ -124,10 +125,22 @@ class StudyRound:
         seed = derive_shard_seed(self._seed, submission.key)
         return Shard(submission.key, seed, submission.sequence_count)
 
-    def _has_false_row(self, shard: Shard, data: Buffer) -> bool:
+    def _derive_file(
+        self, shard: Shard, data: Buffer, *, is_screened: bool
+    ) -> tuple[Buffer, PreviewFormat | None]:
+        spec, seed = self._network.spec, self.challenge.seed
+        preview_format = choose_preview_format(
+            self._pool.parameters, spec.value_count, is_screened=is_screened
+        )
+        data = derive_measured_file(seed, preview_format, spec, shard.sequence_count, data)
+        return data, preview_format
+
+    def _has_false_row(
+        self, shard: Shard, data: Buffer, preview_format: PreviewFormat | None = None
+    ) -> bool:
         members = range(self._settings.checker_count)
         seeds = (hash_tagged("study-check", self._seed, shard.worker, index) for index in members)
-        errors = (self.scorer.check_rows(shard, data, seed).error for seed in seeds)
+        errors = (self.scorer.check_rows(shard, data, seed, preview_format).error for seed in seeds)
         return any(error > self.rules.max_row_error for error in errors)
 
     def _matches_replay(self, shard: Shard, values: NDArray[np.int16]) -> bool:
@@ -142,11 +155,11 @@ class StudyRound:
         settings, spec, data = self._settings, self._network.spec, submission.data
         shard, is_honest = self.get_shard(submission), submission.label == HONEST
         values = decode_update(spec, shard.sequence_count, data)[0]
-        arguments = (self._pool.parameters, spec, self.challenge.seed, shard.sequence_count, data)
-        screened_data, unscreened_data = (
-            derive_measured_file(*arguments, is_screened=item) for item in (True, False)
+        screened_file = self._derive_file(shard, data, is_screened=True)
+        other_data, other_format = self._derive_file(shard, data, is_screened=False)
+        request = ScoringRequest(
+            shard, np.frombuffer(other_data, np.uint8), None, False, other_format
         )
-        request = ScoringRequest(shard, np.frombuffer(unscreened_data, np.uint8), None, False)
         is_checked = settings.checks_honest_rows or not is_honest
         outcome = UpdateOutcome(
             key=submission.key,
@@ -154,9 +167,9 @@ class StudyRound:
             label=submission.label,
             variant=submission.variant,
             sequence_count=shard.sequence_count,
-            measurement=self.scorer.measure_update(shard, screened_data),
+            measurement=self.scorer.measure_update(shard, *screened_file),
             unscreened_measurement=self.scorer.score_updates([request])[0][0],
-            has_false_row=is_checked and self._has_false_row(shard, screened_data),
+            has_false_row=is_checked and self._has_false_row(shard, *screened_file),
             token_count=token_count,
         )
         if settings.has_replays:

@@ -7,10 +7,11 @@ from hearthline.model.adapter import Adapter
 from hearthline.model.network import Network
 from hearthline.model.scorer import CheckInputs, ScoringRequest, UpdateScorer, compute_row_gradients
 from hearthline.model.training import RowReader
+from hearthline.protocol.arithmetic.previews import PreviewFormat
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Seed
 from hearthline.protocol.records import RoundChallenge, RoundOpening
-from hearthline.protocol.scoring.declarations import RowSelection, read_row_gains, select_rows
+from hearthline.protocol.scoring.declarations import RowSelection, read_update, select_rows
 from hearthline.protocol.scoring.measurements import RowCheck
 from hearthline.protocol.shards import Shard
 from hearthline.protocol.tokens import Tokens
@@ -34,16 +35,30 @@ class RoundScorer(UpdateScorer):
         self._adapter = adapter
         self._read_rows = read_rows
 
-    def select_rows(self, shard: Shard, data: Buffer, check_seed: Seed) -> RowSelection | None:
+    def select_rows(
+        self,
+        shard: Shard,
+        data: Buffer,
+        check_seed: Seed,
+        preview_format: PreviewFormat | None = None,
+    ) -> RowSelection | None:
         """Return the rows that `check_rows` reads, if there are any. It runs no model."""
-        row_gains = read_row_gains(self._network.spec, self._rules, shard.sequence_count, data)
+        spec, count = self._network.spec, shard.sequence_count
+        _, row_gains = read_update(spec, self._rules, count, data, preview_format)
         return select_rows(self._opening, self._rules, shard, row_gains, check_seed)
 
-    def check_rows(self, shard: Shard, data: Buffer, check_seed: Seed) -> RowCheck:
+    def check_rows(
+        self,
+        shard: Shard,
+        data: Buffer,
+        check_seed: Seed,
+        preview_format: PreviewFormat | None = None,
+    ) -> RowCheck:
         """Recompute the declared gains that `check_seed` selects."""
-        if (selection := self.select_rows(shard, data, check_seed)) is None:
+        if (selection := self.select_rows(shard, data, check_seed, preview_format)) is None:
             return RowCheck()
         tokens = self._read_rows(list(selection.training_indexes))
         gradients = compute_row_gradients(self._network, self._adapter, tokens, check_seed)
         check = CheckInputs(selection, gradients)
-        return self.check_update(ScoringRequest(shard, np.frombuffer(data, np.uint8), check))
+        array = np.frombuffer(data, np.uint8)
+        return self.check_update(ScoringRequest(shard, array, check, True, preview_format))

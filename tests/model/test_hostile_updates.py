@@ -54,18 +54,36 @@ def test_exact_values_depend_on_neither_the_device_nor_the_batch(has_previews):
         measured = [
             decode_preview(PreviewFormat.ROUNDED, spec.value_count, data)[0] for data in files
         ]
-    requests = [ScoringRequest(SHARD, np.frombuffer(data, np.uint8)) for data in files]
+    preview_format = PreviewFormat.ROUNDED if has_previews else None
+    requests = [
+        ScoringRequest(SHARD, np.frombuffer(data, np.uint8), preview_format=preview_format)
+        for data in files
+    ]
     batching, serial = (
         UpdateScorer(network, tiny.adapter, challenge, tiny.batch, gradient)
         for network in (tiny.network, PerturbedNetwork(1, spec, tiny.base_directory))
     )
     rows = [row._replace(divergence=0) for row, _ in batching.score_updates(requests)]
-    assert rows == [serial.measure_update(SHARD, data)._replace(divergence=0) for data in files]
+    assert rows == [
+        serial.measure_update(SHARD, data, preview_format)._replace(divergence=0) for data in files
+    ]
     assert decode_rows(encode_rows(rows), (len(rows), len(Measurement._fields))) is not None
     for row, values, measured_values in zip(rows, updates, measured, strict=True):
         product = -int(measured_values.astype(np.int64) @ gradient) * LOSS_SCALE
         assert abs(row.gain - (product >> spec.scale_exponent + rules.gradient_exponent)) <= 1
         assert row.norm == math.isqrt(values.astype(np.int64) @ values)
+
+
+def test_file_is_measured_only_in_the_format_that_its_caller_names():
+    tiny = get_tiny_round()
+    round_, values = (
+        StudyRound(tiny.pool, tiny.state, StudySettings()),
+        np.ones_like(tiny.adapter, np.int16),
+    )
+    preview = encode_preview(round_.challenge.seed, PreviewFormat.ROUNDED, values, ROW_GAINS)
+    assert round_.scorer.measure_update(SHARD, preview, PreviewFormat.ROUNDED).norm > 0
+    for preview_format in (None, PreviewFormat.FOLDED):
+        assert round_.scorer.measure_update(SHARD, preview, preview_format) == Measurement(-1)
 
 
 def test_overflowing_update_changes_no_other_divergence_of_its_pass():

@@ -53,7 +53,13 @@ def count_failed_checks(study_round, values, gains, gradients, has_preview):
         else:
             data = encode_update(study_round.scorer._network.spec, values, gains)
         check = CheckInputs(RowSelection(seed, (0,), (int(gains[0]),)), gradient)
-        request = ScoringRequest(Shard(seed, seed, 32), np.frombuffer(data, np.uint8), check)
+        request = ScoringRequest(
+            Shard(seed, seed, 32),
+            np.frombuffer(data, np.uint8),
+            check,
+            True,
+            PreviewFormat.ROUNDED if has_preview else None,
+        )
         count += study_round.scorer.check_update(request).error > study_round.rules.max_row_error
     return count
 

@@ -15,10 +15,9 @@ from hearthline.protocol.arithmetic.preview_codec import (
 )
 from hearthline.protocol.arithmetic.previews import (
     CHUNK_LENGTH,
-    FOLDED_LENGTH,
     PreviewFormat,
     choose_preview_format,
-    find_preview_format,
+    compute_preview_size,
 )
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.crypto import compute_digest, expand_seed
@@ -59,39 +58,45 @@ def test_preview_of_whole_chunks_has_the_bytes_of_earlier_versions():
     assert digest == "c746e0e4712893b5e9810046c2d4d397e1dc8faf6e7bc0dfd95a8a2dbc9aa140"
 
 
-@pytest.mark.parametrize("bound", [10, 32768])
-def test_folded_preview_equals_its_formula(bound):
-    count = 4 * FOLDED_LENGTH + 77
+@pytest.mark.parametrize(("bound", "chunk_count", "length"), [(10, 4, 2**18), (32768, 21, 2**19)])
+def test_folded_preview_equals_its_formula(bound, chunk_count, length):
+    count = chunk_count * CHUNK_LENGTH + 77
     values = (draw_integers(SEED, count, 2 * bound) - bound).astype(np.int16)
-    expected = np.zeros(FOLDED_LENGTH, np.int64)
-    for index, start in enumerate(range(0, count, FOLDED_LENGTH)):
-        row = np.pad(values[start:].astype(np.int64), (0, FOLDED_LENGTH))[:FOLDED_LENGTH]
-        bits = np.frombuffer(expand_seed(SEED, FOLDED_LENGTH // 8, "fold-signs", start), np.uint8)
-        rotation = draw_integers(SEED, 1, FOLDED_LENGTH, "fold", index)[0]
-        expected += np.roll(np.where(np.unpackbits(bits), row, -row), rotation)
+
+    def draw_bytes(label, chunk_size, value_count):
+        starts = range(0, value_count, CHUNK_LENGTH)
+        data = b"".join(expand_seed(SEED, chunk_size, label, start) for start in starts)
+        return np.frombuffer(data, np.uint8)
+
+    signs = 2 * np.unpackbits(draw_bytes("fold-signs", CHUNK_LENGTH // 8, count)).astype(int) - 1
+    rows = np.pad(values * signs[:count], (0, -count % length)).reshape(-1, length)
+    expected = sum(
+        np.roll(row, draw_integers(SEED, 1, length, "fold", index)[0])
+        for index, row in enumerate(rows)
+    )
     assert np.array_equal(fold_vector(SEED, values), expected)
     groups = expected.reshape(-1, 64)
     scales = -(-np.abs(groups).max(axis=1, keepdims=True).clip(min=1) // 7)
     fixed = np.rint(groups.astype(np.float32) * (np.float32(256) / scales.astype(np.float32)))
-    noise = np.frombuffer(expand_seed(SEED, FOLDED_LENGTH, "preview", 0), np.uint8)
+    noise = draw_bytes("preview", CHUNK_LENGTH, length)
     expected = (fixed.astype(np.int64) + noise.reshape(-1, 64) >> 8) * scales
     data = encode_preview(SEED, FOLDED, values, ROW_GAINS)
     folded, norm = decode_preview(FOLDED, count, data)
     assert np.array_equal(folded, expected.ravel())
     assert norm == isqrt(int((values.astype(int) ** 2).sum()))
-    assert find_preview_format(count, 2, len(data)) is FOLDED
+    assert len(data) == compute_preview_size(FOLDED, count, 2)
 
 
 @pytest.mark.parametrize("shape", ["dense", "constant", "one row", "one column", "spikes"])
 def test_no_shape_of_an_update_biases_its_folded_gain_or_widens_its_error(shape):
-    rng, count = np.random.default_rng(0), 4 * FOLDED_LENGTH
+    rng, count = np.random.default_rng(0), 4 * CHUNK_LENGTH
     gradient = rng.normal(30, 100, count).astype(np.int16)
     gradient[:1000] *= 20  # a worker can know where the gradient is large
     values = np.zeros(count, np.int16)
     values[
         {
-            "one row": slice(-FOLDED_LENGTH, None),
-            "one column": slice(0, None, FOLDED_LENGTH),
+            "one row": slice(-CHUNK_LENGTH, None),
+            "one column": slice(0, None, CHUNK_LENGTH),
             "spikes": slice(0, None, 4099),
         }.get(shape, slice(None))
     ] = rng.normal(0, 400, count) if shape == "dense" else 32767
@@ -104,7 +109,7 @@ def test_no_shape_of_an_update_biases_its_folded_gain_or_widens_its_error(shape)
     ]
     norms = [np.linalg.norm(item.astype(float)) for item in (values, gradient)]
     errors = (np.array(products) - values.astype(int) @ gradient) / np.prod(norms)
-    errors *= FOLDED_LENGTH**0.5
+    errors *= CHUNK_LENGTH**0.5
     assert abs(errors.mean()) < 0.3 and errors.std() < 1.2
 
 

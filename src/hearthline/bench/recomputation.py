@@ -2,7 +2,6 @@
 
 import asyncio
 import time
-from functools import partial
 
 import numpy as np
 
@@ -18,6 +17,7 @@ from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge import compute_mean
 from hearthline.protocol.arithmetic.preview_codec import derive_measured_file
+from hearthline.protocol.arithmetic.previews import choose_preview_format
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Commit, Reveal
@@ -87,10 +87,12 @@ async def _recompute_measurements(
         seed = derive_shard_seed(body.seed, commit.key)
         shard = Shard(commit.key, seed, commit.body.sequence_count)
         async with scorer_lock:
-            arguments = (body.opening.parameters, spec, body.challenge.seed, shard.sequence_count)
-            derive_file = partial(derive_measured_file, *arguments, is_screened=is_screened)
-            data = await asyncio.to_thread(derive_file, data)
-            request = ScoringRequest(shard, np.frombuffer(data, np.uint8), None, is_screened)
+            preview_format = choose_preview_format(
+                body.opening.parameters, spec.value_count, is_screened=is_screened
+            )
+            inputs = (body.challenge.seed, preview_format, spec, shard.sequence_count, data)
+            array = np.frombuffer(await asyncio.to_thread(derive_measured_file, *inputs), np.uint8)
+            request = ScoringRequest(shard, array, None, is_screened, preview_format)
             ((measurement, _),) = await asyncio.to_thread(scorer.score_updates, [request])
         update_count += 1
         rows = (Measurement._fields, recorded, measurement, tolerances)

@@ -11,11 +11,11 @@ from hearthline.protocol.arithmetic.preview_codec import (
     decode_preview,
     fold_vector,
 )
-from hearthline.protocol.arithmetic.previews import PreviewFormat, find_preview_format
-from hearthline.protocol.arithmetic.tensors import Buffer, decode_update
+from hearthline.protocol.arithmetic.previews import PreviewFormat
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundChallenge
-from hearthline.protocol.scoring.declarations import read_row_gains, summarize_row_gains
+from hearthline.protocol.scoring.declarations import read_update, summarize_row_gains
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, MALFORMED_NORM, Measurement
 
 _MAX_GAIN = 1000 * LOSS_SCALE  # keeps every field within the range of a report
@@ -26,7 +26,6 @@ class MeasuredFile(NamedTuple):
 
     measurement: Measurement  # without the divergence
     values: NDArray[np.int16] | None = None
-    is_rounded: bool = False
 
 
 def clip_gain(gain: float) -> int:
@@ -45,14 +44,16 @@ class GainMeter:
         self._gradient = gradient
         self._folded_gradient = fold_vector(challenge.seed, gradient)
 
-    def measure_file(self, sequence_count: int, data: Buffer) -> MeasuredFile:
-        """Measure `data`: an update file, its preview, or any other bytes."""
+    def measure_file(
+        self, sequence_count: int, data: Buffer, preview_format: PreviewFormat | None
+    ) -> MeasuredFile:
+        """Measure `data`: a preview, or without `preview_format` an update file or other bytes."""
         spec, rules = self._spec, self._rules
-        if (row_gains := read_row_gains(spec, rules, sequence_count, data)) is None:
+        values, row_gains = read_update(spec, rules, sequence_count, data, preview_format)
+        if row_gains is None:
             return MeasuredFile(Measurement(MALFORMED_NORM))
-        preview_format = find_preview_format(spec.value_count, sequence_count, len(data))
         if preview_format is None:
-            values = decode_update(spec, sequence_count, data)[0]
+            assert values is not None
             norm = isqrt(compute_product(values, values))
         else:
             values, norm = decode_preview(preview_format, spec.value_count, data)
@@ -64,5 +65,4 @@ class GainMeter:
         gain = clip_gain(-product * LOSS_SCALE * unit)
         row_gain, spread = summarize_row_gains(row_gains)
         measurement = Measurement(norm=norm, gain=gain, excess=row_gain - gain, spread=spread)
-        is_rounded = preview_format is PreviewFormat.ROUNDED
-        return MeasuredFile(measurement, None if is_folded else values, is_rounded)
+        return MeasuredFile(measurement, None if is_folded else values)

@@ -12,6 +12,7 @@ from hearthline.model.gains import GainMeter, clip_gain
 from hearthline.model.network import Network, count_targets
 from hearthline.model.row_gradients import RowGradients, compute_row_products, round_row_gradient
 from hearthline.model.slices import draw_slice
+from hearthline.protocol.arithmetic.previews import PreviewFormat
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Seed
 from hearthline.protocol.records import RoundChallenge
@@ -75,12 +76,13 @@ class CheckInputs(NamedTuple):
 
 
 class ScoringRequest(NamedTuple):
-    """An update to score. `data` is an update file, its preview, or any other bytes."""
+    """An update to score. Without `preview_format`, `data` is an update file or other bytes."""
 
     shard: Shard
     data: NDArray[np.uint8]
     check: CheckInputs | None = None
     is_screened: bool = True  # if not, it gets no divergence
+    preview_format: PreviewFormat | None = None
 
 
 class _Update(NamedTuple):
@@ -125,21 +127,28 @@ class UpdateScorer:
             results.append((measurement._replace(divergence=divergence), row_check))
         return results
 
-    def measure_update(self, shard: Shard, data: Buffer) -> Measurement:
-        """Return the measurement of `data`: an update file, its preview, or any other bytes."""
-        return self.score_updates([ScoringRequest(shard, np.frombuffer(data, np.uint8))])[0][0]
+    def measure_update(
+        self, shard: Shard, data: Buffer, preview_format: PreviewFormat | None = None
+    ) -> Measurement:
+        """Return the measurement of `data`, as in a `ScoringRequest`."""
+        request = ScoringRequest(
+            shard, np.frombuffer(data, np.uint8), preview_format=preview_format
+        )
+        return self.score_updates([request])[0][0]
 
     def check_update(self, request: ScoringRequest) -> RowCheck:
         """Return only the row check of `request`, which needs no model pass."""
         return self._read_update(request).row_check
 
     def _read_update(self, request: ScoringRequest) -> _Update:
-        count, check = request.shard.sequence_count, request.check
-        measurement, values, is_rounded = self._meter.measure_file(count, request.data.data)
+        shard, data, check, is_screened, preview_format = request
+        measurement, values = self._meter.measure_file(
+            shard.sequence_count, data.data, preview_format
+        )
         if check is None or values is None:
-            return _Update(values if request.is_screened else None, measurement)
+            return _Update(values if is_screened else None, measurement)
         terms, norms = compute_row_products(values, check.gradients)
-        limits = self._compute_error_limits(norms, is_preview=is_rounded)
+        limits = self._compute_error_limits(norms, is_preview=preview_format is not None)
         return _Update(values, measurement, self._check_terms(check.selection, terms, limits))
 
     def _compute_error_limits(

@@ -17,7 +17,11 @@ from hearthline.protocol.arithmetic.merge import (
 )
 from hearthline.protocol.arithmetic.merge_kernels import compute_weighted_sum
 from hearthline.protocol.arithmetic.preview_codec import derive_measured_file, encode_preview
-from hearthline.protocol.arithmetic.previews import CHUNK_LENGTH, PreviewFormat
+from hearthline.protocol.arithmetic.previews import (
+    CHUNK_LENGTH,
+    PreviewFormat,
+    choose_preview_format,
+)
 from hearthline.protocol.arithmetic.sketch import compute_sketch
 from hearthline.protocol.arithmetic.tensors import (
     Buffer,
@@ -167,8 +171,9 @@ def _compute_preview_digest(
         values, row_gains = decode_update(spec, count, data)
         values = np.pad(values, (0, -len(values) % CHUNK_LENGTH))
         return compute_digest(encode_preview(seed, PreviewFormat.ROUNDED, values, row_gains))
-    arguments = (body.opening.parameters, spec, seed, count, data)
-    return compute_digest(derive_measured_file(*arguments, is_screened=update.is_screened))
+    parameters, is_screened = body.opening.parameters, update.is_screened
+    preview_format = choose_preview_format(parameters, spec.value_count, is_screened=is_screened)
+    return compute_digest(derive_measured_file(seed, preview_format, spec, count, data))
 
 
 async def _sum_updates(

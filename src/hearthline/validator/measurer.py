@@ -8,8 +8,9 @@ import msgspec
 import numpy as np
 
 from hearthline.model.gains import GainMeter
-from hearthline.model.scorer import ScoringRequest, UpdateScorer
+from hearthline.model.scorer import CheckInputs, ScoringRequest, UpdateScorer
 from hearthline.protocol.arithmetic.preview_codec import derive_measured_file
+from hearthline.protocol.arithmetic.previews import PreviewFormat, choose_preview_format
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.committees.costs import MAX_UPDATES_PER_PASS
 from hearthline.protocol.committees.tasks import ScoringStarted, UpdateRevealed
@@ -155,7 +156,7 @@ class Measurer:
         data = await self._fetch_file(update, is_high_priority=True)
         if not update.is_screened:
             return await self._measure_gain(update, data)
-        requests = [ScoringRequest(update.shard, np.frombuffer(data, np.uint8))]
+        requests = [self._build_request(update, data)]
         create_scorer, _ = await asyncio.shield(self._scorer)
         async with self._context.threads.reserve_executor(JobPriority.VOTE) as executor:
             rows = await executor.call_with_scorer(
@@ -172,21 +173,26 @@ class Measurer:
                 create_scorer, UpdateScorer.check_update, request
             )
 
+    def _get_format(self, update: UpdateRevealed) -> PreviewFormat | None:
+        if update.preview is None:
+            return None
+        arguments = (self._opening.parameters, self._context.job.model.value_count)
+        return choose_preview_format(*arguments, is_screened=update.is_screened)
+
+    def _build_request(
+        self, update: UpdateRevealed, data: Buffer, check: CheckInputs | None = None
+    ) -> ScoringRequest:
+        array, preview_format = np.frombuffer(data, np.uint8), self._get_format(update)
+        return ScoringRequest(update.shard, array, check, preview_format=preview_format)
+
     async def _fetch_file(self, update: UpdateRevealed, is_high_priority: bool = False) -> Buffer:
         context = self._context
 
         async def compute_preview() -> Buffer:
             seed = (await context.coordinator.get_challenge(self._opening.round_number)).seed
             data = await self._downloads.fetch_blob(update.blob)
-            inputs = (
-                self._opening.parameters,
-                context.job.model,
-                seed,
-                update.shard.sequence_count,
-            )
-            return await asyncio.to_thread(
-                derive_measured_file, *inputs, data, is_screened=update.is_screened
-            )
+            inputs = (self._get_format(update), context.job.model, update.shard.sequence_count)
+            return await asyncio.to_thread(derive_measured_file, seed, *inputs, data)
 
         return await self._downloads.fetch_update(
             update.measured_blob,
@@ -198,14 +204,17 @@ class Measurer:
         self, update: UpdateRevealed, priority: JobPriority
     ) -> ScoringRequest:
         data = await self._fetch_file(update, priority is not JobPriority.REPEAT)
-        check = await self._row_checks.prepare_check(update, data, priority)
-        return ScoringRequest(update.shard, np.frombuffer(data, np.uint8), check)
+        check = await self._row_checks.prepare_check(
+            update, data, priority, self._get_format(update)
+        )
+        return self._build_request(update, data, check)
 
     async def _measure_gain(self, update: UpdateRevealed, data: Buffer) -> Measurement:
-        meter, count = await asyncio.shield(self._meter), update.shard.sequence_count
+        meter = await asyncio.shield(self._meter)
+        arguments = (update.shard.sequence_count, data, self._get_format(update))
         if len(data) <= _MAX_INLINE_SIZE:
-            return meter.measure_file(count, data).measurement
-        return (await asyncio.to_thread(meter.measure_file, count, data)).measurement
+            return meter.measure_file(*arguments).measurement
+        return (await asyncio.to_thread(meter.measure_file, *arguments)).measurement
 
     async def _score_update(self, update: UpdateRevealed) -> Row:
         if update.is_screened:

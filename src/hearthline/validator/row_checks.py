@@ -9,12 +9,13 @@ from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
 from hearthline.model.scorer import CheckInputs, compute_row_gradients
+from hearthline.protocol.arithmetic.previews import PreviewFormat
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.committees.tasks import AssignedCommit, UpdateRevealed
 from hearthline.protocol.crypto import Seed
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import RoundOpening
-from hearthline.protocol.scoring.declarations import RowSelection, read_row_gains, select_rows
+from hearthline.protocol.scoring.declarations import RowSelection, read_update, select_rows
 from hearthline.protocol.scoring.measurements import ScoringRules
 from hearthline.protocol.tokens import Tokens
 from hearthline.validator.buffers import BufferStore
@@ -59,14 +60,18 @@ class RowChecks:
         self._revealed_seeds.add(update.check_seed)
 
     async def prepare_check(
-        self, update: UpdateRevealed, data: Buffer, priority: JobPriority
+        self,
+        update: UpdateRevealed,
+        data: Buffer,
+        priority: JobPriority,
+        preview_format: PreviewFormat | None = None,
     ) -> CheckInputs | None:
         """Return the inputs of the row check of the file `data`; None if it selects no row."""
         if not update.has_row_check:
             return None
         (adapter, rules), seed = await self._fetch_inputs(), update.check_seed
         spec, shard = self._context.job.model, update.shard
-        row_gains = read_row_gains(spec, rules, shard.sequence_count, data)
+        _, row_gains = read_update(spec, rules, shard.sequence_count, data, preview_format)
         if (selection := select_rows(self._opening, rules, shard, row_gains, seed)) is None:
             return None
         if seed in self._precomputations:

@@ -15,7 +15,6 @@ from numpy.typing import NDArray
 
 from hearthline.protocol.arithmetic.previews import (
     CHUNK_LENGTH,
-    FOLDED_LENGTH,
     GROUP_LENGTH,
     PreviewFormat,
     choose_preview_format,
@@ -114,21 +113,21 @@ def _draw_noise(seed: Seed, start: int) -> NDArray[np.uint8]:
 
 
 @lru_cache(_CACHED_FOLD_COUNT)
-def _draw_fold(seed: Seed, start: int) -> tuple[NDArray[np.uint8], int]:
+def _draw_fold(seed: Seed, start: int, length: int) -> tuple[NDArray[np.uint8], int]:
     """Return the sign bits and offset of the chunk at `start`. Each row has its own rotation."""
     bits = np.frombuffer(expand_seed(seed, CHUNK_LENGTH // 8, "fold-signs", start), np.uint8)
-    rotation = int(draw_integers(seed, 1, FOLDED_LENGTH, "fold", start // FOLDED_LENGTH)[0])
-    return bits, (start + rotation) % FOLDED_LENGTH
+    rotation = int(draw_integers(seed, 1, length, "fold", start // length)[0])
+    return bits, (start + rotation) % length
 
 
 def _fold_chunk(seed: Seed, start: int, values: NDArray[np.int16], totals: Integers) -> int:
-    bits, offset = _draw_fold(seed, start)
+    bits, offset = _draw_fold(seed, start, len(totals))
     return _fold_values(values, np.unpackbits(bits), offset, totals)
 
 
 def fold_vector(seed: Seed, values: NDArray[np.int16]) -> NDArray[np.int32]:
     """Return the count sketch of `values`, which a folded preview holds rounded."""
-    totals = np.zeros(FOLDED_LENGTH, np.int32)
+    totals = np.zeros(count_preview_values(PreviewFormat.FOLDED, len(values)), np.int32)
     for start in range(0, len(values), CHUNK_LENGTH):
         _fold_chunk(seed, start, values[start : start + CHUNK_LENGTH], totals)
     return totals
@@ -137,10 +136,12 @@ def fold_vector(seed: Seed, values: NDArray[np.int16]) -> NDArray[np.int32]:
 class PreviewEncoder:
     """Returns the consecutive parts of an update's preview."""
 
-    def __init__(self, seed: Seed, preview_format: PreviewFormat) -> None:
+    def __init__(self, seed: Seed, preview_format: PreviewFormat, value_count: int) -> None:
         self._seed = seed
-        is_folded = preview_format is PreviewFormat.FOLDED
-        self._totals = np.zeros(FOLDED_LENGTH, np.int32) if is_folded else None
+        length = count_preview_values(preview_format, value_count)
+        self._totals = (
+            np.zeros(length, np.int32) if preview_format is PreviewFormat.FOLDED else None
+        )
         self._start = self._squared_norm = 0
 
     def encode_chunk(self, values: NDArray[np.int16]) -> bytes:
@@ -157,7 +158,7 @@ class PreviewEncoder:
         """Return the last part, which ends with `row_gains` and the norm."""
         parts = []
         if self._totals is not None:
-            for start in range(0, FOLDED_LENGTH, CHUNK_LENGTH):
+            for start in range(0, len(self._totals), CHUNK_LENGTH):
                 parts.append(self._round_chunk(self._totals[start:][:CHUNK_LENGTH], start)[0])
         return b"".join([*parts, row_gains, isqrt(self._squared_norm).to_bytes(8, "little")])
 
@@ -175,7 +176,7 @@ def create_preview_encoder(
 ) -> PreviewEncoder | None:
     """Return the encoder of an update's preview; None if committees read the update itself."""
     preview_format = choose_preview_format(parameters, value_count, is_screened=is_screened)
-    return preview_format and PreviewEncoder(seed, preview_format)
+    return preview_format and PreviewEncoder(seed, preview_format, value_count)
 
 
 def encode_preview(
@@ -185,22 +186,20 @@ def encode_preview(
     row_gains: NDArray[np.int32],
 ) -> bytes:
     """Return the preview of an update that is in memory."""
-    encoder, starts = PreviewEncoder(seed, preview_format), range(0, len(values), CHUNK_LENGTH)
+    encoder = PreviewEncoder(seed, preview_format, len(values))
+    starts = range(0, len(values), CHUNK_LENGTH)
     parts = [encoder.encode_chunk(values[start : start + CHUNK_LENGTH]) for start in starts]
     return b"".join([*parts, encoder.encode_trailer(row_gains.tobytes())])
 
 
 def derive_measured_file(
-    parameters: Parameters,
-    spec: ModelSpec,
     seed: Seed,
+    preview_format: PreviewFormat | None,
+    spec: ModelSpec,
     sequence_count: int,
     data: Buffer,
-    *,
-    is_screened: bool,
 ) -> Buffer:
-    """Return what committees read of the update file `data`: its preview, or else `data`."""
-    preview_format = choose_preview_format(parameters, spec.value_count, is_screened=is_screened)
+    """Return the preview of the update file `data`; without `preview_format`, `data` itself."""
     if preview_format is None:
         return data
     return encode_preview(seed, preview_format, *decode_update(spec, sequence_count, data))

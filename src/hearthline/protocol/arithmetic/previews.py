@@ -14,8 +14,9 @@ from hearthline.protocol.parameters import Parameters
 MAX_ROW_MARGIN_PERCENT = 13  # about a quarter of the excess that the shard test requires
 CHUNK_LENGTH = 2**18  # values that are encoded at once
 GROUP_LENGTH = 64  # values that share a scale
-FOLDED_LENGTH = CHUNK_LENGTH
 
+# The error of a folded gain then stays below that of the held-out batches (journal/previews.md).
+_MAX_FOLDED_ROW_COUNT = 20
 _MARGIN_FACTOR = 2400  # eight standard errors, in percent
 _MIN_LIMITED_VALUE_COUNT = 8_000_000  # with fewer, a rounded preview is not worth a short shard
 
@@ -53,7 +54,7 @@ def choose_preview_format(
     """Return what committees read of an update; None for the update itself."""
     if not has_previews(parameters, value_count):
         return None
-    if not is_screened and value_count >= 2 * FOLDED_LENGTH:
+    if not is_screened and value_count >= 2 * CHUNK_LENGTH:
         return PreviewFormat.FOLDED
     is_checkable = compute_row_margin_percent(parameters, value_count) <= MAX_ROW_MARGIN_PERCENT
     return PreviewFormat.ROUNDED if is_checkable else None
@@ -62,7 +63,7 @@ def choose_preview_format(
 def count_preview_values(preview_format: PreviewFormat, value_count: int) -> int:
     """Return the number of codes in a preview: a whole number of pairs of groups."""
     if preview_format is PreviewFormat.FOLDED:
-        return FOLDED_LENGTH
+        return -(-value_count // (_MAX_FOLDED_ROW_COUNT * CHUNK_LENGTH)) * CHUNK_LENGTH
     return value_count + -value_count % (2 * GROUP_LENGTH)
 
 
@@ -72,13 +73,6 @@ def compute_preview_size(
     """Return the bytes of a preview: its scales and codes, the row gains and the norm."""
     count = count_preview_values(preview_format, value_count)
     return count // GROUP_LENGTH * preview_format.value + count // 2 + 4 * sequence_count + 8
-
-
-def find_preview_format(value_count: int, sequence_count: int, size: int) -> PreviewFormat | None:
-    """Return the format of a preview of `size` bytes; None if no preview has that size."""
-    formats = list(PreviewFormat) if value_count >= 2 * FOLDED_LENGTH else [PreviewFormat.ROUNDED]
-    sizes = {compute_preview_size(item, value_count, sequence_count): item for item in formats}
-    return sizes.get(size)
 
 
 def compute_measured_size(parameters: Parameters, value_count: int, *, is_screened: bool) -> int:

@@ -5,13 +5,14 @@ gain for each row of its shard. A foreign update either shows no excess over its
 needs false declarations, which the row checks find.
 """
 
+import contextlib
 from math import isqrt
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from hearthline.protocol.arithmetic.previews import find_preview_format
+from hearthline.protocol.arithmetic.previews import PreviewFormat, compute_preview_size
 from hearthline.protocol.arithmetic.tensors import Buffer, decode_update
 from hearthline.protocol.crypto import Seed
 from hearthline.protocol.errors import RefusedError
@@ -46,18 +47,25 @@ def build_row_gradient_dtype(value_count: int) -> np.dtype[np.void]:
     )
 
 
-def read_row_gains(
-    spec: ModelSpec, rules: ScoringRules, sequence_count: int, data: Buffer
-) -> NDArray[np.int32] | None:
-    """Return the declared gains in an update file or its preview; None if `data` is malformed."""
+def read_update(
+    spec: ModelSpec,
+    rules: ScoringRules,
+    sequence_count: int,
+    data: Buffer,
+    preview_format: PreviewFormat | None,
+) -> tuple[NDArray[np.int16] | None, NDArray[np.int32] | None]:
+    """Return the values, unless `data` is a preview, and the declared gains.
+
+    Both are None if `data` is malformed.
+    """
     if not rules.min_sequence_count <= sequence_count <= rules.shard_sequence_count:
-        return None
-    if find_preview_format(spec.value_count, sequence_count, len(data)):
-        return np.frombuffer(data, "<i4", sequence_count, len(data) - 8 - 4 * sequence_count)
-    try:
-        return decode_update(spec, sequence_count, data)[1]
-    except RefusedError:
-        return None
+        return None, None
+    if preview_format is None:
+        with contextlib.suppress(RefusedError):
+            return decode_update(spec, sequence_count, data)
+    elif len(data) == compute_preview_size(preview_format, spec.value_count, sequence_count):
+        return None, np.frombuffer(data, "<i4", sequence_count, len(data) - 8 - 4 * sequence_count)
+    return None, None
 
 
 def _clip_row_gains(row_gains: NDArray[np.int32]) -> NDArray[np.int64]:
