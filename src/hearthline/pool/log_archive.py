@@ -7,8 +7,7 @@ never delete, and a delayed write cannot undo a later one. See journal/log-archi
 import os
 import re
 import threading
-import zlib
-from collections.abc import Callable, Iterable
+from collections.abc import Iterable
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -29,11 +28,7 @@ FENCE_SLOT = "fence"  # no state or addresses with a lower version are acknowled
 FIRST_VERSION = "0"  # also the only version of an immutable object
 
 _NAME_PATTERN = re.compile(r"([a-z][a-z0-9-]{0,99})\.([0-9-]{1,99})")
-_FORMAT_VERSION = b"\x02"
-_DECOMPRESSORS: dict[bytes, Callable[[bytes], bytes]] = {
-    b"\x01": zlib.decompress,
-    _FORMAT_VERSION: zstandard.decompress,
-}
+_FORMAT_VERSION = b"\x01"
 _NONCE_SIZE = 12
 _DIGEST_SIZE = 32
 
@@ -76,12 +71,12 @@ class ObjectCipher:
 
     def decrypt_object(self, name: ObjectName, data: bytes) -> bytes:
         """Return the content of `data`; raise if it is modified, renamed or of another pool."""
-        if (decompress := _DECOMPRESSORS.get(data[:1])) is None:
+        if data[:1] != _FORMAT_VERSION:
             raise HearthlineError(f"archive object {name} is corrupt, or of a later release")
         nonce, ciphertext = data[1 : 1 + _NONCE_SIZE], data[1 + _NONCE_SIZE :]
         try:
-            return decompress(self._cipher.decrypt(nonce, ciphertext, str(name).encode()))
-        except (InvalidTag, ValueError, zlib.error, zstandard.ZstdError) as error:
+            return zstandard.decompress(self._cipher.decrypt(nonce, ciphertext, str(name).encode()))
+        except (InvalidTag, ValueError, zstandard.ZstdError) as error:
             raise HearthlineError(
                 f"archive object {name} is corrupt, or of another pool"
             ) from error
