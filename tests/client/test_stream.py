@@ -90,6 +90,14 @@ async def test_slow_call_sends_only_new_calls_to_another_coordinator(sites, monk
     held_call.cancel()
 
 
+def test_coordinator_is_avoided_for_long_only_if_it_is_slow_again():
+    item, durations_s = stream._Stream(["url"]), []
+    for now_s in (0, 0.5, 2, 20, 200):
+        item.record_overdue_call(now_s)
+        durations_s.append(item.slow_until_s - now_s)
+    assert durations_s == [1, 1, 8, 60, 1]
+
+
 async def test_only_urgent_calls_leave_a_slow_coordinator_within_half_a_second(sites, monkeypatch):
     (group, near, far), now_s = sites, time.monotonic()
     monkeypatch.setattr(stream, "time", SimpleNamespace(monotonic=lambda: now_s))

@@ -38,9 +38,16 @@ from hearthline.client.wire import (
     ReplyFrame,
 )
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
-from hearthline.timing import NEAR_LATENCY_MS, NODE_TIMEOUT_S, POLL_INTERVAL_S, SILENCE_TIMEOUT_S
+from hearthline.timing import (
+    LOG_TIMEOUT_S,
+    NEAR_LATENCY_MS,
+    NODE_TIMEOUT_S,
+    POLL_INTERVAL_S,
+    SILENCE_TIMEOUT_S,
+)
 
 _DELAY_DECAY = 0.5  # per ping
+_AVOIDANCE_FACTOR = 8
 _SOCKET_TIMEOUT = aiohttp.ClientWSTimeout(ws_receive=STREAM_TIMEOUT_S, ws_close=0)
 _FRAME_DECODER = msgspec.msgpack.Decoder(ReplyFrame)
 
@@ -56,6 +63,7 @@ class _Stream:
         self._due_times_s: dict[int, float] = {}  # of `calls`
         self.received_s = self.refused_s = self.ping_s = -math.inf
         self.slow_until_s = -math.inf  # until then, other coordinators are preferred
+        self._avoidance_s = 0.0  # the duration of the latest such period
         self.round_trip_s = STREAM_IDLE_INTERVAL_S  # the least observed
         self.latency_s = 0.0  # of the latest ping
         self._delay_s = 0.0  # a decaying maximum, so that a busy coordinator keeps its calls
@@ -77,6 +85,15 @@ class _Stream:
         """Return the calls that were `timeout_s` overdue when the latest frame arrived."""
         due_times_s, end_s = self._due_times_s, self.received_s - timeout_s
         return [call for call in self.calls.values() if due_times_s[call.id] < end_s]
+
+    def record_overdue_call(self, now_s: float) -> None:
+        """Prefer other coordinators: briefly at first, since an election delays every call."""
+        if now_s > self.slow_until_s + SILENCE_TIMEOUT_S:
+            self._avoidance_s = LOG_TIMEOUT_S
+        elif now_s > self.slow_until_s:
+            self._avoidance_s = min(_AVOIDANCE_FACTOR * self._avoidance_s, SILENCE_TIMEOUT_S)
+        self.slow_until_s = now_s + self._avoidance_s
+        self.tiebreaker = self.slow_until_s  # it stays last among equally near ones
 
     def send_call(self, call: Call, wait_s: float) -> None:
         """Send `call` with the others of this event-loop iteration, unless it is under way."""
@@ -213,8 +230,7 @@ class StreamGroup:
         near_s = min(stream.round_trip_s for stream in streams) + NEAR_LATENCY_MS / 1000
         for stream in streams:
             if stream.list_overdue_calls(NODE_TIMEOUT_S):
-                stream.slow_until_s = now_s + SILENCE_TIMEOUT_S
-                stream.tiebreaker = stream.slow_until_s  # it stays last among equally near ones
+                stream.record_overdue_call(now_s)
         streams.sort(
             key=lambda item: (
                 max(item.slow_until_s, now_s),
