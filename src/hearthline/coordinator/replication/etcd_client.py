@@ -16,11 +16,12 @@ Request = dict[str, object]
 
 
 class Header(msgspec.Struct):
-    """The member that answered and its store revision."""
+    """The member that answered with its store revision and Raft term."""
 
     cluster_id: int = 0
     member_id: int = 0
     revision: int = 0
+    raft_term: int = 0
 
 
 class KeyValue(msgspec.Struct):
@@ -59,6 +60,7 @@ class WatchEvent(msgspec.Struct):
 class WatchResult(msgspec.Struct):
     """Consecutive events of a watch."""
 
+    header: Header = msgspec.field(default_factory=Header)
     events: list[WatchEvent] = []
     canceled: bool = False  # the next revision is compacted; the stream stays open without events
 

@@ -55,6 +55,7 @@ class EtcdLog:
         self._max_election_s = MAX_ELECTION_TIMEOUT_COUNT * election_ms / 1000
         self._election_deadline = -math.inf  # until then, requests wait for a new leader
         self._leader: tuple[str | None, int] = (None, 0)
+        self._response_term = 0
         self._election_s = election_ms / 1000
         self._slow_request_s = -math.inf  # when `has_slow_request` last saw one
         self._write_failure: str | None = None
@@ -85,6 +86,12 @@ class EtcdLog:
         if reason != self._write_failure:
             self._write_failure = reason
             self._repeat_requests()
+
+    def may_have_new_leader(self) -> bool:
+        """Return whether a request is waiting, or a response had a later term than the leader."""
+        start_s = next(iter(self._request_timeouts.values()), math.inf)
+        is_waiting = time.monotonic() - start_s > POLL_INTERVAL_S
+        return is_waiting or self._leader[0] is None or self._response_term > self._leader[1]
 
     def has_slow_request(self) -> bool:
         """Return whether a running or recent request has taken half an election timeout."""
@@ -159,6 +166,7 @@ class EtcdLog:
                     response = msgspec.json.decode(line, type=WatchResponse, strict=False)
                     if response.result.canceled:
                         return
+                    self._response_term = response.result.header.raft_term
                     self._watched.extend(event.kv for event in response.result.events)
                 self._notify_readers()
 
@@ -182,7 +190,9 @@ class EtcdLog:
                 async with asyncio.timeout(None) as timeout:
                     self._request_timeouts[timeout] = time.monotonic()
                     try:
-                        return await self._client.run_transaction({**branches})
+                        response = await self._client.run_transaction({**branches})
+                        self._response_term = response.header.raft_term
+                        return response
                     finally:
                         self._request_timeouts.pop(timeout, None)
         raise LogUnavailableError(f"the leader changed {_MAX_ATTEMPT_COUNT} times during a request")

@@ -31,7 +31,7 @@ from hearthline.coordinator.replication.uplink import UplinkMonitor
 from hearthline.coordinator.replication.wal import EMPTY_POSITION, commit_all_entries
 from hearthline.coordinator.timing import MAINTENANCE_INTERVAL_S
 from hearthline.pool.files import write_atomically
-from hearthline.timing import POLL_INTERVAL_S
+from hearthline.timing import LOG_TIMEOUT_S, POLL_INTERVAL_S
 
 _logger = logging.getLogger(__name__)
 
@@ -212,9 +212,12 @@ class MemberSupervisor:
 
     async def _follow_leader(self) -> None:
         """Requests to a failed leader hang until this notices the new one."""
+        due_s = 0.0
         while True:
-            with suppress(LogUnavailableError):
-                await self._update_leader()
+            if self._log.may_have_new_leader() or time.monotonic() >= due_s:
+                with suppress(LogUnavailableError):
+                    await self._update_leader()
+                    due_s = time.monotonic() + LOG_TIMEOUT_S
             await asyncio.sleep(POLL_INTERVAL_S)
 
     async def _update_leader(self) -> None:
