@@ -16,7 +16,7 @@ three coordinators and six storage hosts in three sites. Each ran once, for two 
 | Relays that their client never reads | 64 held 67 MiB, so 32 staked keys could hold every slot and 2 GiB. | [Fixed](site-cuts.md#when-a-client-uses-the-relay). |
 | All storage downlinks at 1.5 Mbit/s | All 22 honest reveals were lost, without an extension. | [Fixed](bugs/slow-majority-loses-reveals.md). |
 | One storage uplink at 2 Mbit/s | 12.8-22.4 s in three runs, and the node is not marked slow. | [Fixed](bugs/very-slow-uplink-is-not-detected.md); 0.5-0.8 s in four runs. |
-| A site of two hosts is cut off, and the leader dropped | 20.9 s; four reveals after send-by were lost. | [Not solved](site-cuts.md#not-solved). |
+| A site of two hosts is cut off, and the leader dropped | 20.9 s; four reveals after send-by were lost. | [Fixed](site-cuts.md#a-site-that-is-smaller-than-a-write-quorum). |
 
 ## What held
 

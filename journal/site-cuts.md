@@ -32,9 +32,24 @@ That a probe through a coordinator answers within 1 s. On a machine without spar
 routes took 5-7 s to find. A late answer also dropped a working route. The coordinators are now asked 0.5 s apart without cancelling one another, and only a direct response or
 the log's verdict that the node is down ends a route.
 
+## A site that is smaller than a write quorum
+
+Its nodes stamp reveals that they cannot copy. The workers repeat them on the other side, often after the deadline, and the stamp could not follow: it needed a peer's token, which
+the relay does not forward. Stamps now have a route of their own, which answers only to the digest of the signed reveal. Carrying them in heartbeats was not built: every status would have had to list them.
+
+With two hosts per site, one site cut off and the leader dropped 2 s before the deadline, on three cores:
+
+| | Last worker has the model, s | Honest reveals lost |
+|---|---|---|
+| Before, 12 keys | 20.8 | 3 of 9 |
+| After, 12 keys | 1.6 | 0 |
+| After, 24 keys | 3.7, 3.6 | 0 |
+
+The storage path was rewritten between the first row and the others, and workers choose their homes at random. In both runs with 24 keys, reveals reached the other side after the deadline
+and counted. Two further runs shared those cores, and moved their commit deadlines before the fault; they lost no reveal either.
+
 ## Not solved
 
 - With only two sites, and a cut for a whole round, about half of the validators' downloads cross the coordinators' links.
-- A cut-off site with fewer hosts than a write quorum cannot copy its reveals, and the relay lends no stamp. With two hosts per site, four reveals that started
-  after send-by were lost, and the seal waited 20 s for them.
+- A cut-off site with fewer hosts than a write quorum depends on its workers to repeat their reveals. For one that does not, the seal waits 20 s.
 - A validator that reaches no storage node cannot upload its sums. They go to other validators, as for any that is slow.

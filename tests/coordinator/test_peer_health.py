@@ -23,12 +23,14 @@ def test_peer_that_answers_slowly_is_not_named_as_silent(monkeypatch, latency_s,
     async def monitor_peer():
         clock = SimpleNamespace(monotonic=asyncio.get_running_loop().time)
         monkeypatch.setattr(peer_health, "time", clock)
-        peers = SimpleNamespace(urls={"peer": ""}, send_request=send_request)
+        peers = SimpleNamespace(
+            run_for_each_peer=lambda run: run("peer"), send_request=send_request
+        )
         health = peer_health.PeerHealth("own", peers)
         task = asyncio.create_task(health.monitor_peers())
         await asyncio.sleep(7)
-        task.cancel()
-        return health.failures
+        assert task.cancel(), task.exception()
+        return dict(health.failures)
 
     assert bool(run_in_virtual_time(monitor_peer(), random.Random(0))) is is_named
 

@@ -2,6 +2,7 @@
 
 import contextlib
 from collections import Counter
+from types import SimpleNamespace
 
 from msgspec.structs import replace
 
@@ -14,6 +15,7 @@ from hearthline.protocol.arithmetic.tensors import encode_sum
 from hearthline.protocol.committees.entries import SumPart
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.version import PROTOCOL_VERSION
+from hearthline.storage.orphans import fetch_stamps_ms
 from tests.support.refusals import get_refusal_code
 from tests.support.storage_cluster import VALIDATOR, run_cluster, run_proxied_cluster, wait_until
 
@@ -90,6 +92,22 @@ async def test_round_is_final_although_its_sums_are_on_a_node_that_is_cut_off(tm
             return "Storage cut: storage-0 and storage-" in str(alerts)
 
         await wait_until(is_cut_reported)
+
+
+async def test_stamp_crosses_a_cut_only_for_the_same_signed_reveal(tmp_path):
+    async with run_proxied_cluster(tmp_path, 3) as cluster:
+        (submission,) = await cluster.open_reveal_window()
+        config, message = cluster.pool.config, submission.reveal
+        cut_direct_routes(cluster, cluster.names)  # so the receiver cannot copy the reveal
+        node = replace(config.storage_nodes[0], url=f"http://{config.storage[0].listen}")
+        cluster.client.set_nodes([node])  # only the worker reaches it, past the proxy
+        upload = cluster.put_message(node.name, "/v1/reveals", message, submission.data)
+        assert await get_refusal_code(upload) == "unavailable"
+        async with connect_validator(cluster) as client:
+            context, names = SimpleNamespace(peers=client), [node.name]
+            assert await wait_until(lambda: fetch_stamps_ms(context, message, names))
+            other_message = replace(message, body=replace(message.body, salt="0" * 64))
+            assert await fetch_stamps_ms(context, other_message, names) == []
 
 
 async def test_coordinator_relays_only_for_staked_keys_and_tokens(tmp_path):

@@ -38,7 +38,7 @@ NODE_HEADER = "Hearthline-Node"  # the node for which a request with the peer to
 HEALTH_DETAILS_PATH = "/healthz/details"  # the fields of `/healthz`, even if the disk is faulty
 CHUNK_SIZE = 2**19
 
-_RELAYED_REQUEST_PATTERN = re.compile(r"GET /v1/blobs/\w+|POST /v1/blobs/\w+/items")
+_RELAYED_REQUEST_PATTERN = re.compile(r"GET /v1/(blobs/\w+|stamps/[\w/]+)|POST /v1/blobs/\w+/items")
 
 
 class StorageTransport:

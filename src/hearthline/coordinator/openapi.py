@@ -13,7 +13,7 @@ from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.client.timing import MAX_WAIT_MS
 from hearthline.client.uplink import MAX_PROBE_SIZE, PROBE_PATH
 from hearthline.client.warmup import MAX_WARMUP_SIZE, WARMUP_PATH
-from hearthline.client.wire import CommitRequest
+from hearthline.client.wire import STAMP_PATH, CommitRequest
 from hearthline.coordinator.endpoints import Endpoint
 from hearthline.protocol.committees.messages import SumClaim
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
@@ -101,6 +101,14 @@ _STORAGE_OPERATIONS = (
         "Get the offset at which an interrupted upload resumes on this node.",
         UploadState,
         {"round_number": Count, "worker": PublicKey},
+    ),
+    _Operation(
+        "GET",
+        STAMP_PATH,
+        "get_reveal_stamp",
+        "For peers: get when an unlogged reveal arrived. `digest` is that of the signed message.",
+        int,
+        {"round_number": Count, "worker": PublicKey, "digest": Digest},
     ),
     _Operation(
         "PUT",

@@ -9,11 +9,11 @@ from aiohttp import hdrs, web
 
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest
 from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
-from hearthline.client.wire import RELAY_PATH
+from hearthline.client.wire import RELAY_PATH, STAMP_PATH
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.streams import authenticate_validator
-from hearthline.protocol.crypto import Count, Digest
+from hearthline.protocol.crypto import Count, Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.timing import ABANDON_TIMEOUT_S, RESEND_TIMEOUT_S
 
@@ -35,6 +35,12 @@ class _NodeQuery(msgspec.Struct):
 class _BlobQuery(_NodeQuery):
     digest: Digest
     size: Count | None = None
+
+
+class _StampQuery(_NodeQuery):
+    round_number: Count
+    worker: PublicKey
+    digest: Digest
 
 
 @ENDPOINTS.add_endpoint("GET", RELAY_PATH + HEALTH_DETAILS_PATH, bytes, caller="validator")
@@ -74,6 +80,15 @@ async def relay_items(
     """Download parts of a blob through this coordinator. Needs the credentials of a stream."""
     path, body = f"/v1/blobs/{parameters.digest}/items", msgspec.json.encode(message)
     return await _forward_request(coordinator, request, principal, parameters.name, path, body)
+
+
+@ENDPOINTS.add_endpoint("GET", RELAY_PATH + STAMP_PATH, bytes, caller="validator")
+async def relay_stamp(
+    coordinator: Coordinator, parameters: _StampQuery, request: web.Request, principal: str | None
+) -> web.StreamResponse:
+    """Read when a storage node received a reveal. Needs the credentials of a stream."""
+    path = STAMP_PATH.format(**msgspec.structs.asdict(parameters))
+    return await _forward_request(coordinator, request, principal, parameters.name, path)
 
 
 def has_relay_slot(counts: Counter[str], client: str) -> bool:

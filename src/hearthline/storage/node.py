@@ -26,6 +26,7 @@ from hearthline.client.storage_transport import (
 )
 from hearthline.client.uplink import PROBE_PATH
 from hearthline.client.warmup import PEER_WARMUP_PATH, WARMUP_PATH
+from hearthline.client.wire import STAMP_PATH
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.committees.messages import SumClaim
@@ -140,6 +141,7 @@ class StorageServer:
             [
                 web.get(HEALTH_DETAILS_PATH, self._get_health_details),
                 web.put("/v1/reveals", self._put_reveal),
+                web.get(STAMP_PATH, self._orphans.serve_stamp),
                 web.get("/v1/reveals/{round_number}/{worker}", self._get_upload_state),
                 web.put(PROBE_PATH, ProbeReceiver().discard_probe),
                 web.get(WARMUP_PATH, self._warmer.answer_request),

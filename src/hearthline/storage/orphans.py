@@ -1,7 +1,7 @@
 """Reveals of which this node has a copy, and whose receiver fails before it has logged them.
 
 Each copy ends with the reveal's log entry. While it has such copies, a node asks their receiver
-which are still unlogged. A slow receiver also lends its stamp to the worker's repetition.
+which are still unlogged. A receiver also lends its stamp to the worker's repetition, across a cut.
 See journal/orphaned-reveals.md.
 """
 
@@ -15,7 +15,8 @@ from aiohttp import web
 
 from hearthline import service
 from hearthline.client.failover import REQUEST_ERRORS
-from hearthline.protocol.crypto import Count, PublicKey, Signed
+from hearthline.client.wire import STAMP_PATH
+from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed, compute_digest
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Reveal
@@ -43,6 +44,16 @@ class RevealPath(msgspec.Struct, frozen=True):
     worker: PublicKey
 
 
+class StampPath(RevealPath, frozen=True):
+    """A relay forwards no token, so only knowledge of the signed reveal gives access to a stamp."""
+
+    digest: Digest  # of the signed reveal
+
+
+def _hash_message(message: Signed[Reveal]) -> Digest:
+    return compute_digest(msgspec.json.encode(message))
+
+
 def get_reveal_key(message: Signed[Reveal]) -> RevealKey:
     """Return what identifies `message` among the reveals of a node."""
     return message.body.round_number, message.key
@@ -52,16 +63,18 @@ async def fetch_stamps_ms(
     context: NodeContext, message: Signed[Reveal], names: Iterable[str]
 ) -> list[int]:
     """Return the stamps that the nodes `names` have for `message`."""
-    path = f"{_UNLOGGED_PATH}/{message.body.round_number}/{message.key}"
+    path = STAMP_PATH.format(
+        round_number=message.body.round_number, worker=message.key, digest=_hash_message(message)
+    )
 
-    async def fetch_stamp(name: str) -> Stamp | None:
+    async def fetch_stamp_ms(name: str) -> int | None:
         with contextlib.suppress(*REQUEST_ERRORS):
             async with asyncio.timeout(NODE_TIMEOUT_S):
-                return await context.peers.send_request(name, "GET", path, Stamp)
+                return await context.peers.send_request(name, "GET", path, int)
         return None
 
-    stamps = await asyncio.gather(*map(fetch_stamp, names))
-    return [stamp.arrival_ms for stamp in stamps if stamp and stamp.message == message]
+    stamps_ms = await asyncio.gather(*map(fetch_stamp_ms, names))
+    return [stamp_ms for stamp_ms in stamps_ms if stamp_ms is not None]
 
 
 class OrphanMonitor:
@@ -91,15 +104,15 @@ class OrphanMonitor:
                 raise RefusedError(ErrorCode.UNAVAILABLE, "the node does not reach the log")
             return service.encode_response(list(self._heartbeats.planner.reveal_arrivals_ms))
 
-        async def get_stamp(request: web.Request) -> web.Response:
-            require_peer(request)
-            path = service.read_parameters(request, RevealPath)
-            if (stamp := self._get_stamp((path.round_number, path.worker))) is None:
-                raise RefusedError(ErrorCode.NOT_FOUND, "the node has no such unlogged reveal")
-            return service.encode_response(stamp)
-
         application.router.add_get(_UNLOGGED_PATH, list_keys)
-        application.router.add_get(_UNLOGGED_PATH + "/{round_number}/{worker}", get_stamp)
+
+    async def serve_stamp(self, request: web.Request) -> web.Response:
+        """Return the arrival time of an unlogged reveal."""
+        path = service.read_parameters(request, StampPath)
+        stamp = self._get_stamp((path.round_number, path.worker))
+        if stamp is None or _hash_message(stamp.message) != path.digest:
+            raise RefusedError(ErrorCode.NOT_FOUND, "the node has no such unlogged reveal")
+        return service.encode_response(stamp.arrival_ms)
 
     def record_copy(self, reveal: CopiedReveal) -> None:
         """Watch `reveal`, whose bytes are in the store."""
