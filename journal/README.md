@@ -41,6 +41,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Limits from the same round](baseline-limits.md)
 - [Using the commit window](commit-window-use.md)
 - [The coordinators' event loops around the deadline](coordinator-loop.md)
+- [The state machine's CPU time](state-machine-cost.md)
 - [Copysets and warm connections](copysets.md)
 - [What a small pool costs in CPU time](cpu-efficiency.md)
 - [Sums that do not wait for a late member](estimated-weights.md)
