@@ -37,7 +37,8 @@ FORMATS = {SCREENED: PreviewFormat.ROUNDED, UNSCREENED: PreviewFormat.FOLDED}
 
 
 @pytest.fixture
-async def context(tmp_path):
+async def context(tmp_path, monkeypatch):
+    monkeypatch.setattr(description, "MAX_SMALL_PREVIEW_SIZE", 2**18)  # a rounded one is larger
     store = BlobStore(tmp_path, tmp_path / "public", 0)
     with contextlib.closing(store.disk):
         yield SimpleNamespace(

@@ -23,7 +23,7 @@ async def test_reveal_is_logged_although_no_node_takes_its_preview(tmp_path):
 
 
 async def test_replica_derives_the_preview_of_a_failed_receiver(tmp_path):
-    async with run_cluster(tmp_path, value_count=2_500_000) as cluster:
+    async with run_cluster(tmp_path, value_count=4_000_000) as cluster:
         (item,) = await cluster.open_reveal_window(min_preview_update_size=1)
         await cluster.put_message("storage-0", "/v1/reveals", item.reveal, item.data)
         seed = (await cluster.coordinator.get_challenge(cluster.round_number)).seed

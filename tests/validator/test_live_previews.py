@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from hearthline.model.adapter import compute_update_norm
-from hearthline.protocol.arithmetic.previews import PreviewFormat, compute_preview_size
 from hearthline.protocol.entries import VetWorkers
 from hearthline.protocol.scoring.credit import find_failed_test
 from hearthline.protocol.scoring.decisions import DeferralReason
@@ -34,14 +33,7 @@ async def run_round(live_pool, loses_previews):
             live_pool.pause_node(name)
         await asyncio.gather(*map(round_.send_reveal, round_.files))
         if loses_previews:
-            value_count = live_pool.pool.genesis.model.value_count
-            size = compute_preview_size(PreviewFormat.ROUNDED, value_count, 16)
-            paths = live_pool.pool.path.glob("nodes/*/blobs-v1/sum-*/*")
-            previews = [path for path in paths if path.stat().st_size == size]
-            assert previews
-            for path in previews:
-                path.unlink()
-            for node in live_pool.pool.config.storage:  # it forgets small previews, and sources
+            for node in live_pool.pool.config.storage:  # only its memory has previews this small
                 live_pool.restart_node(node.name)
         for name in paused_names:
             live_pool.resume_node(name)

@@ -47,7 +47,7 @@ ResultT = TypeVar("ResultT")
 JOIN_NODE_COUNT = 3
 MAX_ITEM_COUNT = 4096
 MAX_ITEMS_SIZE = 2**24
-MAX_SMALL_PREVIEW_SIZE = 2**18
+MAX_SMALL_PREVIEW_SIZE = 2**21
 
 # A node answers a file's upload when its copies exist, and shows no progress until then.
 _FILE_STALL_S_PER_BYTE = 2e-7
