@@ -29,6 +29,7 @@ from hearthline.client.home import HomeClient
 from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
+from hearthline.client.wire import CommitRequest
 from hearthline.local.storage import run_storage_process
 from hearthline.pool.config import build_local_config
 from hearthline.protocol.arithmetic.tensors import decode_update
@@ -46,6 +47,11 @@ def build_update(template, index):
     """Return update `index`. Updates differ only in their last two values."""
     suffix = build_suffix(index)
     return b"".join([memoryview(template)[: -len(suffix)], suffix])
+
+
+def build_commit_request(commit):
+    declarations = bytes(4 * commit.body.sequence_count)
+    return CommitRequest(commit.body, commit.key, commit.signature, declarations)
 
 
 def run_node(namespace_path, pool, name):
@@ -74,11 +80,12 @@ async def run_clients(pool, template, round_number, deadline_s, reveals, reader_
         await base.fetch_adapter(opening.model)
         header_task = asyncio.create_task(coordinator.get_header(round_number, wait=True))
 
-        async def run_worker(index, message, lead_s):
+        async def run_worker(index, commit, message, lead_s):
             own_session = await stack.enter_async_context(create_session(config.ca_file))
             home, latency_s, read_s = HomeClient(info, coordinator, own_session), np.nan, np.nan
             await home.wait_for_commit_close(round_number)
             if message is not None:
+                await home.submit_commit(commit)  # a repetition, which prepares the connection
                 await asyncio.sleep(deadline_s - lead_s - time.monotonic())
                 upload = home.create_upload(message, build_update(template, index))
                 lead_s = deadline_s - (start_s := time.monotonic())
@@ -134,8 +141,9 @@ def start_clients(cluster, network, options, template, submissions, deadline_s, 
     leads_s = [margin_s] * options.last_workers
     leads_s += [rng.triangular(margin_s, options.burst_s, margin_s) for _ in submissions]
     reveals = [
-        (index, submission.reveal, leads_s[index]) for index, submission in enumerate(submissions)
-    ] + [(0, None, 0)] * options.early_workers
+        (index, build_commit_request(item.commit), item.reveal, leads_s[index])
+        for index, item in enumerate(submissions)
+    ] + [(0, None, None, 0)] * options.early_workers
     rng.shuffle(reveals)
     paths = {
         f"clients-{index}": cluster.pool.path / f"{index}.pickle"

@@ -41,7 +41,7 @@ def create_replicator(site_size, remaining_s):
     )
     context.name, context.status.reveal_deadline_ms = "a0", 600_000
     context.coordinator.get_pool_time_ms.return_value = 0
-    ingress = Mock(priority_s=0.0, get_remaining_s=lambda: remaining_s)
+    ingress = Mock(priority_s=0.0, get_remaining_s=lambda: remaining_s, get_read_lag_s=float)
     return Replicator(context, Mock(ingress=ingress))
 
 
@@ -70,8 +70,31 @@ async def test_peer_that_lags_alone_is_replaced_in_its_site(
     assert set(blob.holders) == expected
 
 
+@pytest.mark.parametrize(
+    ("own_age_s", "elapsed_s", "expected"), [(0, 0, "b1"), (1, 0, "b0"), (0, 4, "b0")]
+)
+async def test_peer_that_reports_a_longer_backlog_gets_no_copies_for_a_while(
+    clock, own_age_s, elapsed_s, expected
+):
+    async def send_request(name, *arguments, **options):
+        return 2.0 * (name == "b0")
+
+    replicator = create_replicator(2, 1)
+    replicator._context.peers.send_request = send_request
+    location = replicator.get_update_location(1)
+    assert "b0" in (await replicator.store_copies(BLOB, location, reveal=RevealCopies())).holders
+    clock.now_s += elapsed_s
+    with replicator.backlog.track_operation("other reveal", own_age_s):
+        blob = await replicator.store_copies(BLOB, location, reveal=RevealCopies())
+    assert set(blob.holders) == {"a0", expected, "c0"}
+
+
+def test_unread_reveals_count_as_a_backlog(clock):
+    assert NodeBacklog(lambda: 2.0).excess_s == 2
+
+
 def test_only_a_backlog_beyond_that_of_the_peers_is_an_excess(clock):
-    backlog = NodeBacklog()
+    backlog = NodeBacklog(float)
     with backlog.track_operation("reveal"):
         clock.now_s += 5
         assert backlog.excess_s == 5

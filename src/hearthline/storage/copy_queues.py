@@ -4,17 +4,18 @@ import asyncio
 import contextlib
 import time
 from collections import deque
-from collections.abc import AsyncIterator, Hashable, Iterable, Iterator
+from collections.abc import AsyncIterator, Callable, Hashable, Iterable, Iterator
 
 from hearthline.client.failover import NodeRequest
 from hearthline.timing import POLL_INTERVAL_S
 
 _LAG_FACTOR = 2  # an overload that all nodes share moves no work
 _PEER_SAMPLE_COUNT = 4
+_REPORT_LIFETIME_S = 3.0  # a peer that gets no copies sends no newer one
 
 
 class Backlog:
-    """Unfinished operations in the order of their start."""
+    """Unfinished operations."""
 
     def __init__(self) -> None:
         self._starts_s: dict[Hashable, float] = {}
@@ -26,12 +27,12 @@ class Backlog:
     def age_s(self) -> float:
         """The time since the oldest operation started; 0 without any."""
         now_s = time.monotonic()
-        return now_s - next(iter(self._starts_s.values()), now_s)
+        return now_s - min(self._starts_s.values(), default=now_s)
 
     @contextlib.contextmanager
-    def track_operation(self, key: Hashable) -> Iterator[None]:
+    def track_operation(self, key: Hashable, age_s: float = 0.0) -> Iterator[None]:
         """Count the operation `key` until the end of the block, or until `finish_operation`."""
-        self._starts_s.setdefault(key, time.monotonic())
+        self._starts_s[key] = time.monotonic() - age_s
         try:
             yield
         finally:
@@ -43,11 +44,17 @@ class Backlog:
 
 
 class NodeBacklog(Backlog):
-    """The reveals of a node that no peer has yet."""
+    """The reveals that have reached a node, and no peer yet. It may not even have read them."""
 
-    def __init__(self) -> None:
+    def __init__(self, get_read_lag_s: Callable[[], float]) -> None:
         super().__init__()
+        self._get_read_lag_s = get_read_lag_s
         self.peer_ages_s = deque([0.0], _PEER_SAMPLE_COUNT)  # as the latest copies returned them
+
+    @property
+    def age_s(self) -> float:
+        """The time since the last byte of the oldest reveal arrived."""
+        return max(super().age_s, self._get_read_lag_s())
 
     @property
     def excess_s(self) -> float:
@@ -65,6 +72,7 @@ class PeerQueue:
         self._slots = asyncio.Semaphore(slot_count)
         self._waiting_requests: set[NodeRequest] = set()
         self._progress_s = 0.0
+        self._report = (0.0, 0.0)  # the age of the peer's own backlog, and until when that counts
 
     @property
     def admits_early_copy(self) -> bool:
@@ -75,6 +83,15 @@ class PeerQueue:
         """Return whether this peer is over `margin_s` further behind than one of `others`."""
         ages_s = [other.backlog.age_s for other in others if other is not self]
         return self.backlog.age_s > margin_s + _LAG_FACTOR * min(ages_s, default=0.0)
+
+    def record_report(self, age_s: float) -> None:
+        """Note the age of the peer's `NodeBacklog`."""
+        self._report = (age_s, time.monotonic() + _REPORT_LIFETIME_S)
+
+    def is_overloaded(self, own_age_s: float, margin_s: float) -> bool:
+        """Return whether the peer's own reveals wait over `margin_s` longer than this node's."""
+        age_s, end_s = self._report
+        return time.monotonic() < end_s and age_s > margin_s + _LAG_FACTOR * own_age_s
 
     @contextlib.asynccontextmanager
     async def acquire_slot(self, request: NodeRequest) -> AsyncIterator[None]:

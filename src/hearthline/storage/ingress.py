@@ -79,6 +79,7 @@ class Ingress:
         self._upload_locks = WeakValueDictionary[Hashable, asyncio.Lock]()
         self._bytes_per_s = self._updated_s = 0.0  # a moving average of all bodies
         self._clock_sample = (0, math.inf)  # a pool time, and the monotonic time of its reading
+        self._read_start_s = math.inf  # since when `advance_read_time` waits
 
     @property
     def priority_s(self) -> float:
@@ -92,6 +93,10 @@ class Ingress:
         """Return a lower bound of the time until the reveal deadline."""
         now_ms = self._context.coordinator.get_max_pool_time_ms()
         return 0.0 if now_ms is None else (self._context.status.reveal_deadline_ms - now_ms) / 1000
+
+    def get_read_lag_s(self) -> float:
+        """Return for how long the node has been reading bytes that had all arrived before."""
+        return max(0.0, time.monotonic() - self._read_start_s)
 
     def needs_whole_link(self) -> bool:
         """Return whether reveals could be late unless copies pause.
@@ -222,7 +227,7 @@ class Ingress:
         while True:
             delay_s = timing.RATE_WINDOW_S
             if (time_ms := context.coordinator.get_max_pool_time_ms()) is not None:
-                time_s = time.monotonic()
+                time_s = self._read_start_s = time.monotonic()
                 await wait_for_accept_queues()
                 await _wait_for_handlers()
                 for queue in self.admission_queues.values():  # each admits in the order of arrival
@@ -231,6 +236,7 @@ class Ingress:
                 if (remaining_ms := heartbeats.deadline_ms - time_ms) >= 0:
                     delay_s = min(delay_s, time_s + (remaining_ms + 1) / 1000 - time.monotonic())
                 heartbeats.read_until_ms, self._clock_sample = time_ms, (time_ms, time_s)
+                self._read_start_s = math.inf
             await asyncio.sleep(delay_s)
 
     async def _wait_until_read(self, bodies: Collection[_Body], time_s: float) -> None:

@@ -33,6 +33,7 @@ MAX_CONCURRENT_COPIES = 10  # of reveals to one peer; each has a warm connection
 
 _ABANDON_STALL_COUNT = 20
 _TRAILER_SIZE = 4096
+_NORMAL_BACKLOG_COUNT = 10  # transfers of an update
 _LAG_MARGINS_UNTIL_DEADLINE = 4  # a substitute costs a repair, so an early copy can wait longer
 
 
@@ -75,9 +76,14 @@ class Replicator:
         self._context = context
         self._transfers = transfers
         self.incomplete_locations: set[Location] = set()  # where a live node missed its copy
-        self.backlog = NodeBacklog()  # of `RevealCopies`
+        self.backlog = NodeBacklog(transfers.ingress.get_read_lag_s)  # of `RevealCopies`
         self._queues: dict[str, PeerQueue] = {}
         self._list_cached_targets = functools.lru_cache(16)(self._compute_targets)
+
+    @property
+    def normal_backlog_s(self) -> float:
+        """The age that a backlog reaches without overload: copies share the link, and pause."""
+        return _NORMAL_BACKLOG_COUNT * self._context.compute_transfer_s(self._context.update_size)
 
     def get_update_location(self, round_number: int) -> Location:
         """Return where the updates that this node receives in a round are kept."""
@@ -146,8 +152,7 @@ class Replicator:
             stall_timeout_s += self._compute_grace_s(names)
         policy = _build_policy(stall_timeout_s, count, context.write_quorum)
         policy = replace(policy, is_urgent=is_urgent, sites=peers.placement.sites)
-        with self.backlog.track_operation(reveal) if reveal else contextlib.nullcontext():
-            holders = await self._run_copies(blob, location, names, policy, is_cached, reveal)
+        holders = await self._run_copies(blob, location, names, policy, is_cached, reveal)
         targets = self.list_targets(blob.digest, location, first_names)
         live_count = len(set(targets) - peers.health.down_names)
         if len(holders) < max(count, min(context.parameters.replica_count, live_count)):
@@ -189,7 +194,7 @@ class Replicator:
         return names[: max(len(set(names) - skipped_names), context.write_quorum)]
 
     def _find_lagging_nodes(self, blob: BlobRef, names: list[str]) -> set[str]:
-        """Return the peers that confirm copies much later than one of the first `names` does."""
+        """Return the peers that are overloaded, or slower than one of the first `names`."""
         context = self._context
         remaining_s = self._transfers.ingress.get_remaining_s()
         margin_s = min(
@@ -197,8 +202,13 @@ class Replicator:
         )
         margin_s = max(margin_s, self._compute_stall_timeout_s(blob))
         names = [name for name in names[: context.parameters.replica_count] if name != context.name]
-        queues = list(map(self._get_queue, names))
-        return {name for name, queue in self._queues.items() if queue.is_lagging(queues, margin_s)}
+        queues, age_s = list(map(self._get_queue, names)), self.backlog.age_s
+        return {
+            name
+            for name, queue in self._queues.items()
+            if queue.is_lagging(queues, margin_s)
+            or queue.is_overloaded(age_s, margin_s + self.normal_backlog_s)
+        }
 
     def _get_queue(self, name: str) -> PeerQueue:
         transfer_s = self._context.compute_transfer_s(self._context.update_size)
@@ -343,7 +353,8 @@ class Replicator:
             name, "PUT", route, object, headers=headers, data=generate_body()
         )
         if reveal is not None:
-            self.backlog.peer_ages_s.append(msgspec.convert(backlog_s, float))
+            self.backlog.peer_ages_s.append(age_s := msgspec.convert(backlog_s, float))
+            self._get_queue(name).record_report(age_s)
 
 
 def _build_route(blob: BlobRef, location: Location) -> str:

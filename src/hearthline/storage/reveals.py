@@ -50,7 +50,6 @@ MAX_REQUESTS_PER_REVEAL = 64
 MAX_INTERRUPTED_UPLOADS = 1024  # kept for resumption; connections bound the active ones
 
 _MIN_FORWARDED_SIZE = 4 * WRITE_BUFFER_SIZE  # a smaller update fits into one round trip anyway
-_NORMAL_BACKLOG_TRANSFER_COUNT = 10  # copies share the link, and pause before the deadline
 
 
 class RevealQuery(msgspec.Struct, frozen=True):
@@ -69,6 +68,7 @@ class _StampedReveal:
     message: Signed[Reveal]
     copies: RevealCopies = field(default_factory=RevealCopies)
     timer: StageTimer = field(default_factory=StageTimer)
+    read_lag_s: float = 0.0  # from the arrival of its last byte until the node had read that
     previous_node: str = ""
     task: asyncio.Task[Signed[Receipt]] = field(init=False)
     next_copy_error: asyncio.Future[RefusedError] = field(default_factory=asyncio.Future)
@@ -221,7 +221,9 @@ class RevealReceiver:
 
     def _stamp_upload(self, upload: Upload, precheck: Precheck) -> None:
         upload.timer.finish_stage("body")
-        reveal = _StampedReveal(upload.message, upload.copies, upload.timer)
+        now_ms = self._context.coordinator.get_max_pool_time_ms() or 0
+        read_lag_s = max(0, now_ms - upload.arrival_ms) / 1000
+        reveal = _StampedReveal(upload.message, upload.copies, upload.timer, read_lag_s)
         store_reveal = partial(self._store_upload, reveal, upload)
         arrival_ms = self._heartbeats.planner.allowances.stamp_reveal(upload.key, upload.arrival_ms)
         self._start_decision(reveal, arrival_ms, precheck, store_reveal)
@@ -315,12 +317,14 @@ class RevealReceiver:
         context, store, round_number = self._context, self._context.store, upload.key[0]
         arrival_ms = self._arrivals_ms[upload.key]
         describer = upload.start_description(await context.wait_for_seeds(round_number))
-        blob = await store.add_file(upload.file, self._replicator.get_update_location(round_number))
-        description = await describer.finish_description(self._previews)
-        reveal.timer.finish_stage("file")
-        entry = RevealEntry(upload.message, arrival_ms, (), *description)
-        self._previews.record_source(entry)
-        copied_entry = await self._copy_reveal(reveal, entry)
+        with self._replicator.backlog.track_operation(reveal.copies, reveal.read_lag_s):
+            location = self._replicator.get_update_location(round_number)
+            blob = await store.add_file(upload.file, location)
+            description = await describer.finish_description(self._previews)
+            reveal.timer.finish_stage("file")
+            entry = RevealEntry(upload.message, arrival_ms, (), *description)
+            self._previews.record_source(entry)
+            copied_entry = await self._copy_reveal(reveal, entry)
         if copied_entry and len(copied_entry.holders) == 1:  # else a replica has hashed the file
             stored = await store.disk.run_computation(partial(compute_blob_ref, upload.file.path))
             if stored != blob:
@@ -417,9 +421,8 @@ class RevealReceiver:
     @property
     def _backlog_ms(self) -> int:
         """For how much longer than normal, and than at the peers, reveals wait for a first copy."""
-        size = _NORMAL_BACKLOG_TRANSFER_COUNT * self._context.update_size
-        excess_s = self._replicator.backlog.excess_s - self._context.compute_transfer_s(size)
-        return max(0, int(1000 * excess_s))
+        replicator = self._replicator
+        return max(0, int(1000 * (replicator.backlog.excess_s - replicator.normal_backlog_s)))
 
     def _lower_stamp(self, key: RevealKey, arrival_ms: int) -> None:
         if key in self._arrivals_ms:  # else the round is sealed
