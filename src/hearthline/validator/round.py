@@ -17,7 +17,6 @@ from hearthline.model.network import compute_merged_loss, count_targets, quantiz
 from hearthline.model.scorer import UpdateScorer, compute_batch_gradient
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge_kernels import apply_mean
-from hearthline.protocol.arithmetic.previews import has_previews
 from hearthline.protocol.arithmetic.tensors import decode_mean, encode_sum
 from hearthline.protocol.committees import tasks
 from hearthline.protocol.committees.costs import compute_updates_per_validator
@@ -26,7 +25,7 @@ from hearthline.protocol.committees.messages import Report, encode_rows
 from hearthline.protocol.committees.votes import Row
 from hearthline.protocol.crypto import Digest, compute_digest, sign_message
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, RefusedError
-from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
 from hearthline.protocol.scoring.measurements import ScoringRules
 from hearthline.protocol.tokens import Tokens
@@ -45,9 +44,18 @@ ArgumentTs = TypeVarTuple("ArgumentTs")
 
 # Training files below this share of a round's updates cost less whole than row by row.
 WHOLE_TRAINING_SET_DIVISOR = 4
-BASELINE_JOB_SIZE = 4  # sequences; scoring waits for at most one such job of a step's loss
+# A report waits for at most one job of a step's loss. Each job merges the adapter, which costs as
+# much as one token per unit of rank.
+MIN_STEP_JOB_TOKEN_COUNT = 512
+STEP_JOB_TOKENS_PER_RANK = 8
 
 _logger = logging.getLogger(__name__)
+
+
+def count_step_jobs(spec: ModelSpec, sequence_count: int) -> int:
+    """Return into how many jobs the loss of `sequence_count` sequences can be divided."""
+    token_count = max(MIN_STEP_JOB_TOKEN_COUNT, STEP_JOB_TOKENS_PER_RANK * spec.rank)
+    return sequence_count * spec.sequence_length // token_count
 
 
 class ValidatorRound:
@@ -66,7 +74,6 @@ class ValidatorRound:
         self._auditor = auditor
         self._initial_token_count = context.threads.token_count
         self._group = asyncio.TaskGroup()
-        self._has_previews = has_previews(opening.parameters, self.spec.value_count)
         self._sums = SumComputer(self.spec, self.downloads, self._group)
         self._measurer = self._create_measurer()
         self._scorer_task: asyncio.Task[None] | None = None
@@ -268,10 +275,8 @@ class ValidatorRound:
         return decode_mean(self.spec, await self.downloads.fetch_blob(mean, is_relayed=True))
 
     async def _compute_loss(self, task: tasks.StepTask | tasks.EvaluationTask) -> int:
-        (adapter, velocity), threads = (
-            await self._call_once(self._fetch_model),
-            self.context.threads,
-        )
+        adapter, velocity = await self._call_once(self._fetch_model)
+        threads = self.context.threads
         if isinstance(task, tasks.EvaluationTask):
             tokens = await self.context.assets.fetch_evaluation_tokens()
         else:
@@ -287,8 +292,7 @@ class ValidatorRound:
         count, priority = len(threads.executors), JobPriority.VOTE
         if isinstance(task, tasks.StepTask):
             priority = JobPriority.BASELINE
-            if not self._has_previews:  # each job merges the adapter, which is slow for a large one
-                count = max(count, len(tokens) // BASELINE_JOB_SIZE)
+            count = max(count, count_step_jobs(self.spec, len(tokens)))
         parts = np.array_split(tokens, min(len(tokens), count))
         jobs = [
             threads.run_job(compute_merged_loss, adapter, part, priority=priority) for part in parts
