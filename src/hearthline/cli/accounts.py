@@ -19,7 +19,7 @@ from hearthline.cli.options import (
     resolve_public_key,
 )
 from hearthline.cli.output import escape_text, print_fields, print_json, print_table
-from hearthline.protocol.amounts import format_amount, format_heading
+from hearthline.protocol.amounts import format_amount
 from hearthline.timing import REQUEST_TIMEOUT_S
 
 if TYPE_CHECKING:
@@ -97,8 +97,7 @@ def _print_worker_rounds(statement: "Statement[UpdateResult]") -> None:
         else (number, None, None, 0, None, _describe_absence(statement, number, "no commitment"))
         for number, result in rounds.items()
     ]
-    reward = format_heading("Reward", statement.account.reward_unit)
-    print_table(["Round", "Sequences", "Score (nats)", reward, "Deferred", "Outcome"], rows)
+    print_table(["Round", "Sequences", "Score (nats)", "Reward", "Deferred", "Outcome"], rows)
     reasons = {result.zero_reason for result in rounds.values() if result}
     for reason in sorted(filter(None, reasons)):
         typer.echo(f"{reason}: {explain_zero(reason)}")
@@ -155,8 +154,7 @@ def _print_validator_rounds(statement: "Statement[ValidatorResult]") -> None:
         else (number, None, None, None, 0, 0, _describe_absence(statement, number, "not drawn"))
         for number, result in statement.rounds.items()
     ]
-    reward = format_heading("Reward", statement.account.reward_unit)
-    print_table(["Round", "Reports", "Missed", "Disputes", reward, "Slashed", "Note"], rows)
+    print_table(["Round", "Reports", "Missed", "Disputes", "Reward", "Slashed", "Note"], rows)
 
 
 def _build_statement_command(
