@@ -10,3 +10,8 @@ its processor the limit? One large machine shares all three between the nodes, s
 **Answer: memory, before any reveal.** The kernel killed a validator three minutes into the commit phase. Three load generators held 2.4-2.8 GB each, of which 0.5 GB were updates.
 The idle validator held 3.3 GB of buffers that its self-test had freed, and its replay process 2.0 GB. I had expected the row gradients to be the limit.
 The scenario now has two load generators per machine, and processes return freed memory between phases.
+
+## Full size, during the redesign
+
+**Questions.** 100,000 workers have never finished a round under these rules: do five coordinators and 100 storage nodes carry their requests? And with folded previews,
+one pass in storage and sums on estimates, what limits the storm? Both depend on 400 validators and 100 storage nodes with processors and links of their own. One round of each is enough.
