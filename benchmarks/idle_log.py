@@ -14,7 +14,7 @@ from hearthline.protocol.entries import HeartbeatEntry
 from hearthline.protocol.rounds.storage_health import MAX_HEARTBEAT_INTERVAL_MS
 from tests.support import synthetic_pool as synthetic
 
-NODE_COUNT = 3
+COORDINATOR_COUNT = 3
 WARMUP_S, DURATION_S = 5, 15
 
 
@@ -23,16 +23,16 @@ async def send_heartbeats(cluster, index):
     options = {"operator_token": cluster.pool.get_storage_token(name), "role": "storage"}
     async with CoordinatorClient(cluster.urls.values(), **options) as client:
         await client.get_pool()
-        await asyncio.sleep(index * interval_s / NODE_COUNT)
+        await asyncio.sleep(index * interval_s / COORDINATOR_COUNT)
         while True:
             heartbeat = client.append_entries([HeartbeatEntry(name, 0)])
             await asyncio.gather(heartbeat, asyncio.sleep(interval_s))
 
 
 async def measure_idle_pool(directory):
-    pool = synthetic.create_synthetic_pool(directory, NODE_COUNT, NODE_COUNT)
+    pool = synthetic.create_synthetic_pool(directory, COORDINATOR_COUNT, COORDINATOR_COUNT)
     async with synthetic.start_cluster(pool) as cluster:
-        tasks = [asyncio.create_task(send_heartbeats(cluster, i)) for i in range(NODE_COUNT)]
+        tasks = [asyncio.create_task(send_heartbeats(cluster, i)) for i in range(COORDINATOR_COUNT)]
         await asyncio.sleep(WARMUP_S)
         parents = [psutil.Process(cluster.processes.get_pid(name)) for name in cluster.urls]
         groups = {"coordinators": parents, "etcd": [item.children()[0] for item in parents]}
