@@ -23,6 +23,7 @@ from msgspec.structs import replace
 
 from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import CHUNK_SIZE
+from hearthline.client.timing import MAX_BACKLOG_MS
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.crypto import Count, PublicKey, Signed
 from hearthline.protocol.entries import RevealEntry
@@ -70,6 +71,7 @@ class _StampedReveal:
     timer: StageTimer = field(default_factory=StageTimer)
     read_lag_s: float = 0.0  # from the arrival of its last byte until the node had read that
     previous_node: str = ""
+    is_handed_off: bool = False  # the node stores it only if no other has after `HAND_OFF_S`
     task: asyncio.Task[Signed[Receipt]] = field(init=False)
     next_copy_error: asyncio.Future[RefusedError] = field(default_factory=asyncio.Future)
     copy_scope: asyncio.Timeout | None = None  # the seal ends it
@@ -125,6 +127,8 @@ class RevealReceiver:
                         raise RefusedError(ErrorCode.UNAVAILABLE, text) from error
                     raise
                 self._stamp_upload(upload, precheck)
+                if query.may_redirect and not query.previous_node:
+                    self._hand_off_if_lagging(self._stamped[key], upload)
             reveal = self._stamped[key]
             if reveal.message.body != message.body:
                 raise RefusedError(ErrorCode.UNAVAILABLE, "another reveal of this key is pending")
@@ -229,6 +233,14 @@ class RevealReceiver:
         self._start_decision(reveal, arrival_ms, precheck, store_reveal)
         reveal.task.add_done_callback(lambda _: upload.close())
 
+    def _hand_off_if_lagging(self, reveal: _StampedReveal, upload: Upload) -> None:
+        """Send the worker to a node that borrows the stamp, which costs this one almost nothing."""
+        upload_s = time.monotonic() - upload.start_s - reveal.read_lag_s
+        if (backlog_ms := self._backlog_ms) > MAX_BACKLOG_MS and 2 * upload_s < timing.HAND_OFF_S:
+            reveal.is_handed_off = True
+            text = f"the node is {backlog_ms} ms behind; name it as previous_node at another"
+            raise RefusedError(ErrorCode.OVERLOADED, text)
+
     async def adopt_reveal(self, entry: RevealEntry) -> None:
         """Finish the reveal of `entry`, which is in the store, unless it is logged."""
         key = get_reveal_key(entry.message)
@@ -316,6 +328,12 @@ class RevealReceiver:
         """Write and describe the last chunk of `upload`, and copy it."""
         context, store, round_number = self._context, self._context.store, upload.key[0]
         arrival_ms = self._arrivals_ms[upload.key]
+        if reveal.is_handed_off:
+            await context.wait_for_status(
+                lambda item: _is_sealed(item, round_number), timing.HAND_OFF_S
+            )
+            if await self._check_reveal(upload.message):
+                return None
         describer = upload.start_description(await context.wait_for_seeds(round_number))
         with self._replicator.backlog.track_operation(reveal.copies, reveal.read_lag_s):
             location = self._replicator.get_update_location(round_number)

@@ -6,6 +6,7 @@ RATE_WINDOW_S = 0.25  # rates are averaged over a few round trips between contin
 STATUS_LAG_S = 0.4  # by which a client may learn of a status before this node does
 COPY_BACKLOG_S = 1.2  # of link time in concurrent reveals; with more, all finish late together
 MAX_EARLY_COPY_S = 2.0  # by which a copy begins before the expected end of its reveal
+HAND_OFF_S = 2.0  # for a new connection between continents, an upload, its copies and the log
 DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
 
 # Link probes
