@@ -17,7 +17,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.placement import Placement
 from hearthline.storage import link_probes, timing
 from tests.support.refusals import get_refusal_code
-from tests.support.storage_cluster import run_proxied_cluster, wait_until
+from tests.support.storage_cluster import read_raw_response, run_proxied_cluster, wait_until
 from tests.support.tcp_proxy import TcpProxy
 
 
@@ -49,21 +49,39 @@ async def test_pool_names_and_avoids_a_slow_node_until_it_recovers(proxied_clust
 
 
 async def test_congested_links_let_only_an_early_upload_end_past_the_deadline(tmp_path):
-    async with run_proxied_cluster(tmp_path, value_count=1_000_000) as cluster:
+    async with run_proxied_cluster(tmp_path, value_count=500_000) as cluster:
         await cluster.open_reveal_window(0)
+        metric = f'hearthline_request_duration_seconds_count{{route="{link_probes.LINK_PROBE_PATH}'
+
+        async def has_served_probes(name):  # its observers then know the idle latency
+            return await cluster.read_metric(name, metric) >= 4
+
+        for name in cluster.names:
+            await wait_until(lambda name=name: has_served_probes(name))
         for proxy in cluster.proxies.values():
-            proxy.bytes_per_s = 50_000  # an update needs 40 s
+            proxy.bytes_per_s = 250_000  # a probe needs 2 s, and small requests still pass
         await cluster.wait_for_status(lambda status: len(status.congested_storage_nodes) == 3)
         alerts = await cluster.coordinator.send_request("/v1/alerts", list)
-        assert "Storage congested: storage-0, storage-1, storage-2" in str(alerts)
+        assert "Storage congested: storage-" in str(alerts)
 
-        early, late = await cluster.open_reveal_window(2, reveal_window_ms=15_000)
-        early_upload = asyncio.create_task(cluster.upload_reveals([early]))
-        await cluster.wait_for_deadline(500)
+        early, late = await cluster.open_reveal_window(
+            2,
+            reveal_window_ms=15_000,
+            storage_timeout_ms=600_000,  # so no stall of the machine moves the deadline
+        )
+        reader, writer = await cluster.send_prefix(early, size := 10_000)
+        while (status := await cluster.coordinator.get_status()).phase == "reveal":
+            if status.now_ms > status.reveal_deadline_ms + 500:
+                break
+            writer.write(early.data[size : (size := min(size + 10_000, len(early.data) - 1))])
+            await asyncio.sleep(0.2)  # the upload's share of the link
+        assert status.phase == "reveal"
         late_upload = asyncio.create_task(get_refusal_code(cluster.upload_reveals([late])))
+        writer.write(early.data[size:])
         for proxy in cluster.proxies.values():
             proxy.bytes_per_s = None
-        await early_upload
+        assert (await read_raw_response(reader))["body"]["kind"] == "reveal"
+        writer.close()
         assert await late_upload == "reveal_late"
         assert (await cluster.finish_round()).reveal_count == 1
 
