@@ -57,6 +57,7 @@ Repricing draws on later budgets, and waits until every claim has ended. One mec
 A fixed share for claims lets free noise take that share, at nine replays per failure: an eighth would lengthen a newcomer's wait by 14% or more.
 So claims stand in the one queue, by the same priority as awards, except for failed tests of keys that have never passed an audit. Those get
 only audits that nothing else needs, and expire. An honest newcomer has other, pending updates, whose first audit promotes its claim.
+One without any loses it even without a flood, since a large pool has no spare audits: with a retention of 3 rounds, 20 simulated keys that left, or failed in all 8 rounds, vested nothing.
 
 ## When the shard test cannot tell
 

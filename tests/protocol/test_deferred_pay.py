@@ -143,12 +143,13 @@ def test_released_pay_never_exceeds_the_rewards_of_all_rounds():
 
 
 def test_released_pay_stays_within_the_total_budget():
-    study = run_rounds([DIVERGED_WORK] * 2, round_reward=10**6, full_reward_worker_count=10)
+    options = {"round_reward": 10**6, "full_reward_worker_count": 10, "replays_per_validator": 8}
+    study = run_rounds([DIVERGED_WORK] * 2, slot_retention_rounds=1000, **options)  # none expires
     assert study.pool.machine.get_status().deferred_amount > 15 * 10**5
     parameters = replace(study.pool.machine.parameters, total_budget=15 * 10**5)
     study.pool.propose_entry(entries.SetParameters(parameters))
     study.run_remaining_audits()
-    assert 10**6 < study.pool.machine.get_status().spent_amount <= 15 * 10**5
+    assert study.pool.machine.get_status().spent_amount == 15 * 10**5
     check_money(study)
 
 
@@ -228,7 +229,7 @@ def spend_total_budget(sybil_count):
     return round_count, study.sum_vested(KEYS)
 
 
-def test_claims_of_sybils_only_delay_the_rounds_that_total_budget_pays():
+def test_claims_of_sybils_that_expire_soon_only_delay_the_rounds_that_total_budget_pays():
     assert spend_total_budget(60) == pytest.approx(spend_total_budget(0), rel=0.001)
 
 
