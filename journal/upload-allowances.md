@@ -44,7 +44,7 @@ Within those guards, a key that delays its own last byte during such a fault cou
 | Fault | 302245f | With allowances |
 |---|---|---|
 | All hosts are cut from the log for 5 s, from 18 s before the deadline; nine keys are late | The deadline moves by 9.2 s | It stays, and the model arrives after 1.3 s instead of 10.1 s |
-| All downlinks at 1.5 Mbit/s for 75 s, from 19 s before it | 0 of 7 reveals that were sent by send-by count. The alerts blame the validators and a cut. | 7 of 7; the alert names the three nodes |
+| All downlinks at 1.5 Mbit/s for 75 s, from 19 s before it | 0 of 7 reveals that were sent by send-by count. The alerts blame the validators and a cut. | 7 of 7, and [6 of 7](bugs/stalled-upload-loses-allowance.md) on a later commit; the alert names the three nodes |
 | The same from 13 s before it | not run | 3 of 3 |
 | Two of the three downlinks, for 45 s | not run | 3 of 3 |
 
