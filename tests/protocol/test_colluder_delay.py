@@ -20,6 +20,7 @@ from tests.support.committees import (
     finish_round,
     get_finality_ms,
     run_hostile_round,
+    run_until,
     split_results,
 )
 from tests.support.simulation import build_parameters, create_pool
@@ -82,6 +83,17 @@ def test_backups_replace_the_wait_for_the_modelled_backlog_of_silent_members():
     assert get_finality_ms(record) <= get_finality_ms(control) + 1000
     assert min(len(update.scorers) for update in record.body.updates) >= 7
     assert not registry.unresponsive  # they keep their whole grace in a leaf with fewer reports
+
+
+def test_early_waves_close_and_lock_before_the_deadline_despite_an_overestimated_backlog():
+    parameters = build_parameters(evaluation_time_ms=20_000, reveal_window_ms=120_000)
+    pool = SimulatedPool(12, parameters, timing=Timing(speed_range=(0.005, 0.01)))
+    pool.start_round(world.build_keys("worker", 400))
+    pool.offline = set(pool.validator_keys[:2])
+    machine, waves = pool.machine, pool.machine.committees.attempt.waves
+    run_until(pool, lambda: machine.time_ms > machine.get_status().reveal_deadline_ms - 1000)
+    assert (waves.closed_count, waves.unlocked_count) == (2, 0)
+    finish_round(pool)
 
 
 def test_modelled_backlog_is_awaited_while_over_a_quarter_of_the_members_may_be_slow():

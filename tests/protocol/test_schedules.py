@@ -8,6 +8,7 @@ import random
 from collections import Counter
 
 import pytest
+from msgspec import UNSET
 from msgspec.structs import replace
 
 from devtools.simulation import world
@@ -165,6 +166,7 @@ class Schedule:
         rng, body = self.rng, entry.message.body
         name = rng.choice(body.__struct_fields__)
         value = {
+            type(UNSET): 1,
             int: rng.choice([0, 1, 2, 3, 2**53]),
             str: "f" * 64,
             bytes: encode_rows(

@@ -64,7 +64,7 @@ def _compute_late_ms(task: Sum) -> int:
         timeout_ms *= (hedge_count + 1) * cohort.open_count.bit_length()
         busy_ms = min(task.registry.last_answer_ms, start_ms + MAX_BUSY_FACTOR * timeout_ms)
         return max(start_ms, task.assigner.progress_ms, busy_ms) + timeout_ms
-    peer_ms = cohort.latencies_ms[len(cohort.latencies_ms) * 9 // 10]
+    peer_ms = cohort.latencies_ms[len(cohort.latencies_ms) * 3 // 4]
     replacement_ms = _estimate_replacement_ms(task)
     margin_ms = min(replacement_ms // 2, parameters.task_timeout_ms)
     margin_ms = max(margin_ms, parameters.hedge_delay_ms // 2, peer_ms // 2)

@@ -1,6 +1,7 @@
 """Plans the entries with which the writer keeps a round moving."""
 
 import heapq
+import math
 import statistics
 
 from hearthline.protocol.committees.agreement import Agreement
@@ -54,6 +55,8 @@ class _RoundScheduler:
         self._number = committees.registry.opening.round_number
         self._next_plan_ms = self._task_count = 0
         self._last_wave_ms = 0  # from when new leaves are scored only after the deadline
+        self._is_fast: bool | None = None  # than the backlog's model; known with the gradient
+        self._overdue_ms = math.inf  # a grace period that ends later is replaced by backups
         self._timers: list[tuple[int, int]] = []  # a heap of (time, task ID)
         self._planned_ms: dict[SchedulerEntry, int] = {}
         self._backups = hedging.BackupPlanner()
@@ -67,11 +70,16 @@ class _RoundScheduler:
         self._next_plan_ms = clock_ms + FAST_TICK_MS
         status = machine.get_status()
         lead_ms = self._registry.parameters.reveal_window_ms // WAVE_DIVISORS[-1]
-        self._last_wave_ms = clock_ms + status.reveal_deadline_ms - status.now_ms - lead_ms
+        deadline_ms = clock_ms + status.reveal_deadline_ms - status.now_ms
+        self._last_wave_ms = deadline_ms - lead_ms
+        if self._is_fast is None and attempt and attempt.context.gradient:
+            self._is_fast = _is_pool_fast(attempt)
+        if self._is_fast:
+            self._overdue_ms = deadline_ms + self._registry.parameters.task_timeout_ms
         self._silent_validators = late_sums.find_silent_validators(attempt) if attempt else set()
         entries = [entry for task in self._pop_due_tasks() if (entry := self._plan_task(task))]
         entries += self._losses.plan_recovery(machine)
-        if attempt and _is_wave_due(attempt, status):
+        if attempt and _is_wave_due(attempt, status, bool(self._is_fast)):
             entries.append(CloseWave(self._number, attempt.waves.closed_count))
         expired_ms = clock_ms - round(1000 * LOG_TIMEOUT_S)
         entries = [item for item in entries if self._planned_ms.get(item, expired_ms) <= expired_ms]
@@ -100,7 +108,8 @@ class _RoundScheduler:
                 count = self._backups.count_backups(task)
                 if min(task.assigned_ms.values(), default=0) >= self._last_wave_ms:
                     count = count or self._backups.count_standby_backups(task)
-                if self.committees.reveal_stage > RevealStage.OPEN:
+                is_after_deadline = self.committees.reveal_stage > RevealStage.OPEN
+                if is_after_deadline or task.next_check_ms > self._overdue_ms:
                     count = count or hedging.count_replacements(task)
             case Audit():
                 count = hedging.count_auditors(task)
@@ -124,7 +133,17 @@ def _get_start_ms(task: OpenTask) -> int | None:
     return None if isinstance(task, Sum) and not task.terms else assigned_ms
 
 
-def _is_wave_due(attempt: Attempt, status: Status) -> bool:
+def _is_pool_fast(attempt: Attempt) -> bool:
+    """Return whether most voters needed under half of the declared time for a gradient."""
+    shares: dict[int, float] = {}
+    for vote in attempt.gradients.votes:
+        for validator, end_ms in vote.answered_ms.items():
+            share = (end_ms - vote.assigned_ms[validator]) / max(1, vote.vote_spec.work_ms)
+            shares[validator] = min(share, shares.get(validator, share))
+    return statistics.median(shares.values()) < 1 / 2
+
+
+def _is_wave_due(attempt: Attempt, status: Status, is_pool_fast: bool) -> bool:
     """Return whether one of the closing times has passed since the last wave closed."""
     context, waves = attempt.context, attempt.waves
     min_size = max(MIN_WAVE_SIZE, MIN_LEAF_SIZE * len(context.draws.committees))
@@ -132,7 +151,8 @@ def _is_wave_due(attempt: Attempt, status: Status) -> bool:
         return False
     window_ms = context.registry.parameters.reveal_window_ms
     remaining_ms = status.reveal_deadline_ms - status.now_ms
-    if statistics.median_low(context.backlog.end_ms) - context.registry.clock_ms > 2 * remaining_ms:
+    backlog_ms = statistics.median_low(context.backlog.end_ms) - context.registry.clock_ms
+    if backlog_ms > 2 * remaining_ms and not is_pool_fast:
         return False  # the wave would end long after the deadline, and its sums add to the backlog
     age_ms = context.registry.clock_ms - waves.closed_ms
     return remaining_ms > window_ms // (2 * WAVE_DIVISORS[-1]) and any(

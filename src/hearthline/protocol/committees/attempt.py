@@ -136,6 +136,9 @@ class Attempt:
 
     def refresh_sums(self) -> None:
         """Publish the new holders of recomputed sums to whatever waits for them."""
+        for item in self._reissued_sums:
+            if item.consumers and not any(consumer.is_open for consumer in item.consumers):
+                item.close_task()  # they had copied the lost result
         if not all(item.is_open for item in self._reissued_sums):
             self._reissued_sums = [item for item in self._reissued_sums if item.is_open]
             for item in self.list_sums():
