@@ -114,6 +114,7 @@ class ScriptedValidator:
             checksum = world.get_checksum(hash_tagged("gradient", input_digest, error))
             size = stored_size = build_sum_header(self._spec.value_count, "<i2")[1]
         else:
+            assert task.inputs, task
             terms = [(world.get_checksum((i.part or i.blob).digest), i.weight) for i in task.inputs]
             checksum, size = combine_checksums([*terms, (error, 1)]), 4 * task.value_count
             stored_size = size // 2 if task.divisor else size

@@ -14,6 +14,7 @@ from hearthline.protocol.committees.entries import (
     AddAssignees,
     CloseWave,
     ReissueTask,
+    ReportEntry,
     SumEntry,
 )
 from hearthline.protocol.committees.leaves import Leaf
@@ -21,6 +22,7 @@ from hearthline.protocol.entries import HeartbeatEntry, RevealEntry, StorageStop
 from hearthline.scheduler.hedging import BackupPlanner
 from tests.support.committees import (
     finish_round,
+    hold_entries,
     hold_replays,
     list_events,
     release_entries,
@@ -28,6 +30,7 @@ from tests.support.committees import (
     run_until,
 )
 from tests.support.simulation import (
+    MANY_SUMS,
     VettedPool,
     apply_entry,
     build_parameters,
@@ -158,6 +161,20 @@ def test_model_is_exact_under_random_scheduler_entries_and_faults(seed):
     pool.offline = set()
     record = finish_round(pool)
     assert record.header.step
+
+
+def test_recomputed_sum_publishes_no_task_of_a_bundle_that_awaits_its_weights():
+    pool = create_vetted_pool(20, reveal_window_ms=60_000, **MANY_SUMS)
+    pool.start_round(WORKERS)
+    machine, attempt = pool.machine, pool.machine.committees.attempt
+    run_until(pool, lambda: attempt.merge.inputs.sums)
+    held = hold_entries(pool, lambda entry: isinstance(entry, ReportEntry))
+    run_until(pool, lambda: attempt.has_all_reveals)
+    apply_entry(machine, ReissueTask(1, (task := attempt.merge.outputs[0]).task_id))
+    run_until(pool, lambda: not task.is_open)
+    assert all(item.inputs for _, item in list_events(pool, tasks.SumTask))
+    release_entries(pool, held)
+    finish_round(pool)
 
 
 def test_idle_batches_and_plans_do_not_examine_every_open_leaf(monkeypatch):

@@ -233,8 +233,8 @@ class Sum(OpenTask):
         self.draw_missing(len(self.registry.keys))
 
     def refresh_inputs(self) -> None:
-        """Publish the task again if one of its inputs has changed."""
-        if self._task_sources == self._collect_task_sources():
+        """Publish the task again if it has terms, and one of its inputs has changed."""
+        if not self.terms or self._task_sources == self._collect_task_sources():
             return
         previous = self.task
         self._build_task()
