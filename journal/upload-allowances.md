@@ -24,6 +24,7 @@ A reveal is bound by its commitment, and nothing is disclosed before the seal, s
 | Half of the hosts or more must report the fault | A key that picks the one slow node, and any cost in a healthy pool. |
 | Congestion needs lagging probes **and** under an eighth of `storage_bytes_per_s` in bodies | Peak load, which also makes probes lag. A flood counts, since its bytes are no bodies. |
 | The clock pauses only while bodies arrive at an eighth of a probe's rate or more | A trickle, also where a wrong `storage_bytes_per_s` makes probes lag for good. |
+| A byte counts once, and only if its update has a commitment | A key that restarts its upload in a loop. On links of 10 Mbit/s, a quarter of one link held the seal for 25 s, and a request that began then counted. |
 | The upload began half the retry margin before the deadline | A key that starts late. The other half is for a handshake on a full link. |
 | It has had a byte within `storage_timeout_ms` of the running clock | A withheld last byte, and a worker that has died. |
 | At most 5 minutes | Links that never recover, and keys that keep them full. |

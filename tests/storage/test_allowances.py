@@ -13,15 +13,15 @@ SEND_BY_MS = DEADLINE_MS - Parameters().failover_ms
 LINK = {"link_bytes_per_s": 100_000}
 
 
-def find_expiry_ms(start_ms, bytes_per_s, stall_ms=math.inf, **faults):
+def find_expiry_ms(start_ms, bytes_per_s, stall_ms=math.inf, restart_size=2**40, **faults):
     """Return for how long past the deadline an endless upload could still end as timely."""
     allowances, now_ms = UploadAllowances(), start_ms
     while now_ms <= DEADLINE_MS or allowances.list_pending_uploads():
         if now_ms > DEADLINE_MS:
             assert allowances.stamp_reveal(KEY, now_ms) == DEADLINE_MS
         now_ms += 100
-        allowances.record_bytes(bytes_per_s // 10 * (now_ms <= stall_ms))
-        size = int((min(now_ms, stall_ms) - start_ms) * bytes_per_s / 1000)
+        size = int((min(now_ms, stall_ms) - start_ms) * bytes_per_s / 1000) % restart_size
+        allowances.record_progress(KEY, size)
         allowances.process_tick(
             UploadTick({KEY: size}, **faults), now_ms, DEADLINE_MS, Parameters()
         )
@@ -62,3 +62,8 @@ def test_upload_keeps_its_allowance_through_a_retransmission_backoff_at_the_reco
         tick = UploadTick({KEY: min(now_ms, recovery_ms)}, **(LINK if is_congested else {}))
         allowances.process_tick(tick, now_ms, DEADLINE_MS, Parameters())
     assert allowances.stamp_reveal(KEY, now_ms) == DEADLINE_MS
+
+
+def test_repeated_bytes_of_an_upload_earn_no_allowance():
+    """Its first pass takes 10 s, and ends with credit for at most `storage_timeout_ms`."""
+    assert 10_000 <= find_expiry_ms(SEND_BY_MS, 20_000, restart_size=200_000, **LINK) <= 13_000

@@ -38,7 +38,8 @@ class UploadAllowances:
     """Only an upload that was sent by send-by, and still advances, has an allowance.
 
     It is the pool's grace after a cut, plus the time for which this node's link was the bottleneck.
-    That is so only while bodies arrive about as fast as a probe does, so a trickle earns none.
+    That is so only while new bytes arrive about as fast as a probe does, so a trickle or a
+    repeated upload earns none.
     """
 
     def __init__(self) -> None:
@@ -48,10 +49,21 @@ class UploadAllowances:
         self._earned_ms = 0.0  # the further time that the received bytes account for
         self._received_size = 0  # since the last tick
         self._is_congested = False
+        self._round_number = 0
+        self._max_sizes: dict[PublicKey, int] = {}  # of that round's uploads, over all restarts
 
     def record_bytes(self, size: int) -> None:
-        """Note that `size` bytes of an upload or a copy have arrived."""
+        """Note that `size` bytes of a copy or a sum have arrived."""
         self._received_size += size
+
+    def record_progress(self, key: UploadKey, size: int) -> None:
+        """Note that the node has `size` bytes of the upload `key`, which matches a commitment."""
+        round_number, worker = key
+        if round_number > self._round_number:
+            self._round_number, self._max_sizes = round_number, {}
+        if (new_size := size - self._max_sizes.get(worker, 0)) > 0:
+            self._max_sizes[worker] = size
+            self._received_size += new_size
 
     def has_allowance(self, key: UploadKey) -> bool:
         """Return whether the upload `key` earns an allowance here, which a move would forfeit."""

@@ -155,11 +155,14 @@ class Ingress:
                     connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, min(size, 2**30))
 
     def record_bytes(self, size: int) -> None:
-        """Add `size` bytes of any body to the observed rate."""
+        """Note `size` bytes of a body other than a reveal's."""
+        self._update_rate(size)
+        self._heartbeats.planner.allowances.record_bytes(size)
+
+    def _update_rate(self, size: int) -> None:
         self._bytes_per_s = self.get_rate() + size / timing.RATE_WINDOW_S
         self._updated_s = time.monotonic()
         self._heartbeats.planner.record_contact()
-        self._heartbeats.planner.allowances.record_bytes(size)
 
     async def wait_for_timely_bytes(self, arrival_ms: int) -> None:
         """If `arrival_ms` is late, wait for all timely bytes; their request may have no handler."""
@@ -190,7 +193,7 @@ class Ingress:
         self._latest_bodies[key] = body
         try:
             async for chunk in read_chunks(request, size):
-                self.record_bytes(len(chunk))
+                self._update_rate(len(chunk))
                 self.reveal_size += len(chunk)
                 body.remaining_size -= len(chunk)
                 self._heartbeats.record_worker_contact(key[1])

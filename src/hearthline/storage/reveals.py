@@ -164,6 +164,7 @@ class RevealReceiver:
         async def admit_chunk(size: int) -> None:
             await self._unchecked_limit.reserve_bytes(precheck, size)
             if precheck.done() and not is_decided() and upload.has_request:
+                self._heartbeats.planner.allowances.record_progress(upload.key, upload.file.size)
                 if seeds := self._context.get_seeds(message.body.round_number):
                     upload.start_description(seeds)
                 self._forward_upload(upload)
