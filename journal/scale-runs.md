@@ -15,3 +15,30 @@ The scenario now has two load generators per machine, and processes return freed
 
 **Questions.** 100,000 workers have never finished a round under these rules: do five coordinators and 100 storage nodes carry their requests? And with folded previews,
 one pass in storage and sums on estimates, what limits the storm? Both depend on 400 validators and 100 storage nodes with processors and links of their own. One round of each is enough.
+
+**Many workers: a collapse.** Three minutes after the deadline, only 61,553 reveals were acknowledged, and I stopped the run. It began 15 s before the deadline, without a fault.
+
+| Seconds from the deadline | CPU | A storage loop | New connections a second: storage node, coordinator | Acknowledgement: p50, p99 |
+|---|---|---|---|---|
+| -25 to -20 | 33% | 26% | 0, 0 | 0.45, 0.83 s |
+| -20 to -15 | 41% | 39% | 2, 5 | 0.54, 3.1 s |
+| -15 to -10 | 55% | 57% | 28, 203 | 1.3, 122 s |
+| -10 to -5 | 74% | 70% | 125, 1,127 | 80, 175 s |
+| 10 to 30 | 97% | 58% | 180, 2,060 | |
+
+Once the busiest nodes answered after a second, workers probed others over new TLS connections, timeouts closed those, and retries opened more. I had expected
+the coordinators' state machine to be the limit; it had 2% of their time. The rehearsal with scripted storage nodes had taken 4.1 s, because it had no such clients.
+
+**The storm: 14.4 s** for 99% of the workers, against 35.5 s, and now with a silent crash. The first client needed 13.3 s, and the last worker 15.5 s. `verify` passed in 114 s.
+All 19 refused reveals had gone to the failed host. 62 validators crashed on a sum task without inputs, which only a lost sum can cause.
+
+| Ends at, s | Step | Why so late |
+|---|---|---|
+| 5.7 | Seal | Coordinator loops were at 92-96% from the crash on, with 200-700 new connections a second each. The slowest reveals waited 2.3 s for the log, and 1.4 s in a queue. |
+| 7.8 | Scores | |
+| 9.9 | Leaf sums | The crashed validators' sums were repeated. |
+| 10.9 | Mean | |
+| 12.4 | Step vote, and finality | |
+| 14.4 | 99% hold the model | 200 downloads of the mean per machine |
+
+Machines were 49-66% busy at the peak, so latency now sets the time. From 30 s before the deadline to 7 s after it, a reveal cost 0.44 CPU seconds, against 0.86.
