@@ -2,9 +2,11 @@
 
 A block of `BLOCK_LENGTH` values consists of the number of its outliers, which do not fit 10 bits;
 their indexes and values; bits 0-7 of all values; and bits 8-9, with one bit pair per quarter.
+Importing this module compiles its kernel, or loads it from numba's cache.
 """
 
 import numpy as np
+from numba import njit, types
 from numpy.typing import NDArray
 
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
@@ -12,6 +14,20 @@ from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 _QUARTER_SHIFTS = np.array([[0], [2], [4], [6]], np.int16)
+_BYTES = types.Array(types.uint8, 1, "C", readonly=True)
+
+
+@njit([(_BYTES, _BYTES, types.int16[::1])], nogil=True, cache=True)
+def _join_bits(
+    low_bits: NDArray[np.integer], high_bits: NDArray[np.integer], block: NDArray[np.int16]
+) -> None:
+    """Fill `block`, which is as long as `low_bits` and four times as long as `high_bits`."""
+    length = len(high_bits)
+    for quarter in range(4):
+        lows, values = low_bits[quarter * length :], block[quarter * length :]
+        for index in range(length):
+            pair = (high_bits[index] >> 2 * quarter) & 3
+            values[index] = ((pair ^ 2) - 2) * 256 + lows[index]  # extends the sign
 
 
 def pack_block(values: NDArray[np.int16]) -> bytes:
@@ -39,10 +55,7 @@ def unpack_blocks(value_count: int, data: Buffer) -> NDArray[np.int16]:
             block, outlier_count = values[start : start + BLOCK_LENGTH], read_array("<u4", 1).item()
             indexes, outliers = read_array("<u2", outlier_count), read_array("<i2", outlier_count)
             low_bits, high_bits = read_array("u1", len(block)), read_array("u1", len(block) // 4)
-            np.left_shift(high_bits.astype(np.int16), 14 - _QUARTER_SHIFTS, block.reshape(4, -1))
-            block >>= 14  # extends the sign
-            block <<= 8
-            block |= low_bits
+            _join_bits(low_bits, high_bits, block)
             block[indexes] = outliers
     except (ValueError, IndexError) as error:
         raise RefusedError(ErrorCode.MALFORMED, f"the packed mean is invalid: {error}") from error
