@@ -65,6 +65,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Model exports that are correct or do not load](exports.md)
 - [Overlapping exports of ranges](range-exports.md)
 - [From the last reveal to the stored model](range-sums.md)
+- [Bundles, corrections, and a vote that overlaps grace](bundles.md)
 - [Refunding diluted pay](refunds.md)
 - [Following release 0.3.0 as a user](release-check-3.md)
 - [What a restore spends](restore-budget.md)

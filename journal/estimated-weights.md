@@ -1,5 +1,7 @@
 # Sums that do not wait for a late member
 
+[Corrections](bundles.md) have replaced the `EstimateWeights` entry that this describes.
+
 ## Problem
 
 On real machines, `large-updates.toml` was scored 17.3 s after the deadline, had its leaves summed at 24.8 s and its ranges at 27.5 s.

@@ -41,4 +41,4 @@ Our first rule also drew backups in pools that were merely slow, and raised thei
 
 - The rule for the backlog is simulated only, and does nothing with at most seven validators, with previews unless a leaf has backups anyway, or while over a quarter of the reports are missing.
 - In a wave that takes many seconds, silence still moves its end from 1.25 times the time of 90% to twice that of the majority.
-- Not built: range sums, the mean and the step votes could start from a quorum's weights, and only finality wait for the locks. That would hide up to 1.5 s of any grace, also without colluders.
+- The sums and the step vote [now overlap grace](bundles.md), and early waves get their backups before the deadline.

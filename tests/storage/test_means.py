@@ -88,13 +88,14 @@ async def test_follower_downloads_the_model_only_if_its_mean_is_wrong(proxied_cl
     assert [follower.held_model.velocity is None for follower in followers] == [True, False]
 
 
-async def test_follower_replaces_the_mean_of_estimated_weights(single_node_cluster):
+@pytest.mark.parametrize("size", [None, 5])
+async def test_follower_replaces_an_obsolete_or_malformed_mean(single_node_cluster, size):
     cluster = single_node_cluster
     follower = ModelFollower(home := await cluster.create_home(), cluster.spec)
     opening = await start_round(cluster, [follower])
     _, tasks = await sum_updates(cluster)
     data = tensors.encode_mean(np.ones(cluster.spec.value_count, np.int16))
-    with patch.object(home, "wait_for_mean", AsyncMock(return_value=data)):
+    with patch.object(home, "wait_for_mean", AsyncMock(return_value=data[:size])):
         await follower.wait_for_mean(opening)
     await finish_round(cluster, tasks, [follower])
     assert follower.download_count == 1  # of the initial model

@@ -47,7 +47,7 @@ class _ModelInputs(NamedTuple):
     """All that the next model depends on, except its step."""
 
     base: HeldModel
-    mean: NDArray[np.int16]
+    mean_data: bytes  # stays packed, since new pages cost more than unpacking
     opening: RoundOpening
 
 
@@ -86,7 +86,7 @@ class ModelFollower:
         try:
             if base := await self.fetch_velocity(opening):
                 data = await self._home.wait_for_mean(opening.round_number, self._download_started)
-                self._inputs = _ModelInputs(base, _decode_mean(self._spec, data), opening)
+                self._inputs = _ModelInputs(base, data, opening)
         except RefusedError as error:
             _logger.debug("round %d: no mean: %s", opening.round_number, error)
 
@@ -122,7 +122,7 @@ class ModelFollower:
         held_model, inputs, self._inputs = self.held_model, self._inputs, None
         if step and inputs:
             held_model = _compute_model(self._spec, inputs, step)
-            if held_model.digest != model.digest:
+            if held_model is None or held_model.digest != model.digest:
                 await self.wait_for_mean(inputs.opening)
                 inputs, self._inputs = self._inputs or inputs, None
                 held_model = _compute_model(self._spec, inputs, step)
@@ -135,13 +135,14 @@ class ModelFollower:
         return held_model.adapter
 
 
-def _decode_mean(spec: ModelSpec, data: bytes) -> NDArray[np.int16]:
+def _compute_model(spec: ModelSpec, inputs: _ModelInputs, step: int) -> HeldModel | None:
+    """Return None if the mean is malformed."""
+    base, data, momentum = inputs.base, inputs.mean_data, inputs.opening.procedure.momentum
     is_packed = len(data) < build_mean_header(spec)[1]
-    return unpack_blocks(spec.value_count, data) if is_packed else decode_mean(spec, data)
-
-
-def _compute_model(spec: ModelSpec, inputs: _ModelInputs, step: int) -> HeldModel:
-    base, mean, momentum = inputs.base, inputs.mean, inputs.opening.procedure.momentum
+    try:
+        mean = unpack_blocks(spec.value_count, data) if is_packed else decode_mean(spec, data)
+    except RefusedError:
+        return None
     adapter, velocity = apply_mean(spec, base.adapter, base.velocity, mean, momentum, step)
     hasher = blake3(build_model_header(spec)[0])
     hasher.update(adapter.data.cast("B"))
