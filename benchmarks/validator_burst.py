@@ -106,7 +106,7 @@ class ScriptedValidatorRound(ValidatorRound):
 
 async def run_wave(round_, task_id, reveals, deadline_s):
     """Return the seconds after `deadline_s` at which the wave is reported and summed."""
-    for reveal in reveals:
+    for reveal in (item for item in reveals if item.update or item.sum_input):
         await asyncio.sleep(deadline_s - reveal.lead_s + REVEAL_S - time.monotonic())
         if reveal.update:
             round_.events.put_nowait(reveal.update)

@@ -122,8 +122,8 @@ class BurstInputs:
         for part in parts:
             hasher.update(part)
         self.blob_parts[hasher.hexdigest()] = parts
-        first_index = 3 * len(self.blob_parts)
-        holders = (self.nodes[(first_index + offset) % len(self.nodes)].name for offset in range(2))
+        first_index = 3 * (len(self.blob_parts) % (len(self.nodes) // 3))
+        holders = (node.name for node in self.nodes[first_index : first_index + 3])
         return BlobRef(hasher.hexdigest(), sum(map(len, parts)), tuple(holders))
 
 
@@ -143,6 +143,10 @@ def serve_blobs(options, spec, address, namespace_path, credentials):
                     await response.write(chunk)
         return response
 
+    async def send_blobs(request):
+        parts = (part for digest in await request.json() for part in inputs.blob_parts[digest])
+        return web.Response(body=b"".join(parts))
+
     async def discard_body(request):
         async for _ in request.content.iter_any():
             pass
@@ -151,6 +155,7 @@ def serve_blobs(options, spec, address, namespace_path, credentials):
     async def run_server():
         application = web.Application()
         application.router.add_get("/v1/blobs/{digest}", send_blob)
+        application.router.add_post("/v1/blobs", send_blobs)
         application.router.add_get(WARMUP_PATH, discard_body)
         application.router.add_put("/v1/sums", discard_body)
         context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)

@@ -4,8 +4,10 @@ import asyncio
 import contextlib
 import functools
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import numpy as np
+import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
@@ -15,6 +17,7 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.shards import Shard
+from hearthline.validator import read_batches
 from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.round import ValidatorRound
 from tests.support.simulation import open_machine
@@ -112,6 +115,22 @@ async def test_new_attempt_measures_cancelled_updates_with_its_own_gradient(tmp_
     events = [start_scoring(10), UPDATE, SCORE_TASK, tasks.TaskClosed(1)]
     events += [UPDATE, start_scoring(20), tasks.ScoreTask(2, (0,))]
     assert await StubbedRound(tmp_path, events).collect_reports() == {2: [(3, 20)]}
+
+
+@pytest.mark.parametrize("is_delivered", [True, False])
+@pytest.mark.parametrize("is_queued_first", [True, False])
+async def test_score_task_waits_for_no_batch_of_reads(
+    tmp_path, monkeypatch, is_delivered, is_queued_first
+):
+    monkeypatch.setattr(read_batches, "MAX_DELAY_S", 3600)
+    update = tasks.UpdateRevealed(0, UPDATE.shard, BlobRef("d" * 64, 3, ("a",)), UPDATE.check_seed)
+    round_ = StubbedRound(tmp_path, [start_scoring(10), update, SCORE_TASK])
+    round_.fetch_blobs = AsyncMock(return_value=[b"batch" if is_delivered else None])
+    round_.downloads.batches = read_batches.ReadBatches(round_, round_._group)
+    if not is_queued_first:  # the task then starts the update's download
+        round_.events.remove(update)
+        round_.feed.add_event(update)
+    assert await round_.collect_reports() == {1: [(5 if is_delivered else 3, 10)]}
 
 
 async def test_restart_reuses_only_the_rows_of_the_same_inputs(tmp_path):

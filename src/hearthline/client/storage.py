@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import math
 import os
 import uuid
@@ -45,6 +46,8 @@ from hearthline.timing import ABANDON_TIMEOUT_S, NODE_TIMEOUT_S, RESEND_TIMEOUT_
 ResultT = TypeVar("ResultT")
 
 JOIN_NODE_COUNT = 3
+MAX_BATCHED_BLOB_COUNT = 64
+MAX_BATCHED_BLOB_SIZE = 2**18
 MAX_ITEM_COUNT = 4096
 MAX_ITEMS_SIZE = 2**24
 MAX_SMALL_PREVIEW_SIZE = 2**21
@@ -54,6 +57,8 @@ _FILE_STALL_S_PER_BYTE = 2e-7
 _RELAY_ATTEMPT_COUNT = 2
 _CONCURRENT_LISTINGS = 64
 _LISTING_TIMEOUT = aiohttp.ClientTimeout(sock_connect=RESEND_TIMEOUT_S, sock_read=RESEND_TIMEOUT_S)
+
+Digests = Annotated[list[Digest], msgspec.Meta(min_length=1, max_length=MAX_BATCHED_BLOB_COUNT)]
 
 
 class FileWriteError(HearthlineError):
@@ -157,6 +162,32 @@ class StorageClient(StorageTransport):
         with contextlib.suppress(RefusedError):
             return (await operation.collect_results(f"preview {blob.digest}"))[0]
         return None
+
+    async def fetch_blobs(self, blobs: Sequence[BlobRef]) -> list[Buffer | None]:
+        """Return the verified small `blobs`, which have the same holders, from one response.
+
+        An item is None if it is corrupt, and all are once each holder has failed.
+        """
+        body = msgspec.json.encode([blob.digest for blob in blobs])
+        offsets = [0, *itertools.accumulate(blob.size for blob in blobs)]
+
+        async def run_attempt(attempt: NodeRequest) -> bytes:
+            async with (
+                self.read_slots.get(attempt.name, contextlib.nullcontext()),
+                self.open_response(attempt.name, "POST", "/v1/blobs", data=body) as response,
+            ):
+                return await self._read_body(attempt, response, offsets[-1])
+
+        names, data = self.sort_by_distance(blobs[0].holders), b""
+        policy = FailoverPolicy(STALL_TIMEOUT_S, skips_not_found=True)
+        operation = FailoverOperation(names, run_attempt, policy, self.health)
+        with contextlib.suppress(RefusedError):
+            data = (await operation.collect_results(f"{len(blobs)} blobs"))[0]
+        parts = (data[start:end] for start, end in itertools.pairwise(offsets))
+        return [
+            part if blake3(part).hexdigest() == blob.digest else None
+            for blob, part in zip(blobs, parts, strict=True)
+        ]
 
     async def fetch_final_update(self, reveal: Reveal) -> Buffer:
         """Return the verified update of a final round, whose record does not name its holders."""

@@ -7,7 +7,7 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 from msgspec import Meta
 
-from hearthline.client.storage import ItemsRequest
+from hearthline.client.storage import Digests, ItemsRequest
 from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.client.timing import MAX_WAIT_MS
@@ -172,6 +172,15 @@ _STORAGE_OPERATIONS = (
         BlobRef,
         {"digest": Digest, "round_number": Count, "worker": PublicKey},
         bytes,
+    ),
+    _Operation(
+        "POST",
+        "/v1/blobs",
+        "download_blobs",
+        "Download the concatenation of blobs of up to 256 KiB, all of which the node must have.",
+        bytes,
+        {},
+        Digests,
     ),
     _Operation(
         "POST",

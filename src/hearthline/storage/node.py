@@ -17,7 +17,13 @@ from hearthline import service
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.retries import retry_refusals
 from hearthline.client.sessions import create_session
-from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient
+from hearthline.client.storage import (
+    MAX_BATCHED_BLOB_COUNT,
+    MAX_ITEM_COUNT,
+    Digests,
+    ItemsRequest,
+    StorageClient,
+)
 from hearthline.client.storage_transport import (
     CHUNK_SIZE,
     HEALTH_DETAILS_PATH,
@@ -38,6 +44,7 @@ from hearthline.service.application import ADMISSION_QUEUES
 from hearthline.service.relay import LongPollQuery
 from hearthline.storage import timing
 from hearthline.storage.archive import Archiver
+from hearthline.storage.batch_reads import send_blobs
 from hearthline.storage.candidates import CandidateCollector
 from hearthline.storage.context import RESERVED_MODEL_COUNT, NodeContext
 from hearthline.storage.coordinator_urls import read_coordinator_urls, save_coordinator_urls
@@ -148,6 +155,7 @@ class StorageServer:
                 web.get("/v1/updates/{round_number}", self._list_updates),
                 web.put("/v1/sums", self._put_sum),
                 web.get("/v1/means/{round_number}", self._get_mean),
+                web.post("/v1/blobs", self._get_blobs),
                 web.get("/v1/blobs/{digest}", self._get_blob),
                 web.put("/v1/blobs/{digest}", self._restore_blob),
                 web.post("/v1/blobs/{digest}/items", self._get_items),
@@ -316,6 +324,10 @@ class StorageServer:
         return service.encode_response(
             [blob.digest for location in locations for blob in store.list_blobs(location)]
         )
+
+    async def _get_blobs(self, request: web.Request) -> web.StreamResponse:
+        digests = await service.read_message(request, Digests, 100 * MAX_BATCHED_BLOB_COUNT)
+        return await send_blobs(self._sender, self._context.store, request, digests)
 
     async def _get_items(self, request: web.Request) -> web.StreamResponse:
         digest = service.read_parameters(request, _BlobQuery).digest

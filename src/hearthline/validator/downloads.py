@@ -6,11 +6,12 @@ from collections.abc import Awaitable, Callable
 from functools import partial
 
 from hearthline.client.retries import retry_refusals
-from hearthline.client.storage import StorageClient
+from hearthline.client.storage import MAX_BATCHED_BLOB_SIZE, StorageClient
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.committees.entries import SumPart
 from hearthline.protocol.genesis import BlobRef
 from hearthline.validator.buffers import BufferStore
+from hearthline.validator.read_batches import ReadBatches
 
 MAX_CONCURRENT_DOWNLOADS = 32  # only bounds memory: a burst needs about 4 on warm connections
 
@@ -21,6 +22,7 @@ class Downloads:
     def __init__(self, storage: StorageClient, buffers: BufferStore) -> None:
         self._storage = storage
         self._buffers = buffers
+        self.batches: ReadBatches | None = None  # set if a round has enough updates to fill them
         self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_DOWNLOADS)
 
     async def fetch_blob(self, blob: BlobRef, *, is_relayed: bool = False) -> Buffer:
@@ -54,6 +56,13 @@ class Downloads:
             with contextlib.suppress(OSError):  # on a full disk, each use downloads it again
                 await self._buffers.add_buffer(blob.digest, data)
             return data
+
+    async def prefetch_in_batch(self, blob: BlobRef, *, is_urgent: bool) -> None:
+        """Try to keep the update `blob` for `fetch_update`, if it can share a request."""
+        if self.batches and blob.holders and blob.size <= MAX_BATCHED_BLOB_SIZE:
+            with contextlib.suppress(OSError):
+                if data := await self.batches.fetch_blob(blob, is_urgent=is_urgent):
+                    await self._buffers.add_buffer(blob.digest, data)
 
     def release_update(self, blob: BlobRef) -> None:
         """Stop keeping `blob`."""

@@ -146,6 +146,8 @@ class Measurer:
     async def score_updates(self, updates: Sequence[UpdateRevealed]) -> list[Row]:
         """Return the measurement and the row check of each of `updates`."""
         self._requested_indexes.update(update.update_index for update in updates)
+        if self._downloads.batches:
+            self._downloads.batches.flush_batches()
         self._group.create_task(self._score_batches())
         return await asyncio.gather(*map(self.add_update, updates))
 
@@ -217,6 +219,9 @@ class Measurer:
         return (await asyncio.to_thread(meter.measure_file, *arguments)).measurement
 
     async def _score_update(self, update: UpdateRevealed) -> Row:
+        if update.preview is None:
+            is_urgent = update.update_index in self._requested_indexes
+            await self._downloads.prefetch_in_batch(update.blob, is_urgent=is_urgent)
         if update.is_screened:
             return await self._screen_update(update)
         if not self._meter.done():  # until then, only the bounded buffers may hold the file

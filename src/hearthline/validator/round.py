@@ -35,6 +35,7 @@ from hearthline.validator.buffers import BufferStore
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.downloads import Downloads
 from hearthline.validator.measurer import MeasurementFile, Measurer
+from hearthline.validator.read_batches import ReadBatches
 from hearthline.validator.row_checks import RowChecks
 from hearthline.validator.sums import SumComputer, SumValues, list_sum_nodes
 from hearthline.validator.threads import JobPriority
@@ -44,6 +45,7 @@ ArgumentTs = TypeVarTuple("ArgumentTs")
 
 # Training files below this share of a round's updates cost less whole than row by row.
 WHOLE_TRAINING_SET_DIVISOR = 4
+MIN_BATCHED_UPDATE_COUNT = 500  # per validator; with fewer, reads from one node rarely coincide
 # A report waits for at most one job of a step's loss. Each job merges the adapter, which costs as
 # much as one token per unit of rank.
 MIN_STEP_JOB_TOKEN_COUNT = 512
@@ -307,6 +309,8 @@ class ValidatorRound:
         count = compute_updates_per_validator(
             opening.parameters, len(opening.validators), commit_count
         )
+        if count >= MIN_BATCHED_UPDATE_COUNT:
+            self.downloads.batches = ReadBatches(context.storage, self._group)
         training_size = sum(item.training.size for item in opening.data if not item.is_withdrawn)
         if WHOLE_TRAINING_SET_DIVISOR * training_size <= count * 2 * self.spec.value_count:
             await context.assets.prefetch_segments(opening.data)
