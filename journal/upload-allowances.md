@@ -26,7 +26,7 @@ A reveal is bound by its commitment, and nothing is disclosed before the seal, s
 | The clock pauses only while bodies arrive at an eighth of a probe's rate or more | A trickle, also where a wrong `storage_bytes_per_s` makes probes lag for good. |
 | A byte counts once, and only if its update has a commitment | A key that restarts its upload in a loop. On links of 10 Mbit/s, a quarter of one link held the seal for 25 s, and a request that began then counted. |
 | The upload began half the retry margin before the deadline | A key that starts late. The other half is for a handshake on a full link. |
-| It has had a byte within `storage_timeout_ms` of the running clock | A withheld last byte, and a worker that has died. |
+| It has had a byte within `storage_timeout_ms` of the running clock, plus [up to 10 s](bugs/stalled-upload-loses-allowance.md) of the link's delay | A withheld last byte, and a worker that has died. |
 | At most 5 minutes | Links that never recover, and keys that keep them full. |
 
 Within those guards, a key that delays its own last byte during such a fault counts. No server can tell it from one that the link delayed.

@@ -48,19 +48,25 @@ def test_upload_that_keeps_pace_with_a_congested_link_has_a_bounded_allowance():
     assert find_expiry_ms(SEND_BY_MS, 20_000, **LINK) == MAX_ALLOWANCE_MS
 
 
-def test_trickle_or_withheld_byte_on_a_congested_link_does_not_hold_the_seal():
+def test_trickle_on_a_congested_link_does_not_hold_the_seal():
     assert find_expiry_ms(SEND_BY_MS, 100, **LINK) == 0
-    assert find_expiry_ms(SEND_BY_MS, 100_000, DEADLINE_MS, **LINK) <= 6000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a withheld byte")
-def test_upload_keeps_its_allowance_through_a_retransmission_backoff_at_the_recovery():
+@pytest.mark.parametrize(("lead_ms", "max_expiry_ms"), [(5000, 8000), (50_000, 16_000)])
+def test_withheld_byte_holds_the_seal_for_at_most_one_backoff(lead_ms, max_expiry_ms):
+    """It has credit for 3 s, then a timeout of 13 s, and never more than the link's delay."""
+    assert find_expiry_ms(DEADLINE_MS - lead_ms, 100_000, DEADLINE_MS, **LINK) <= max_expiry_ms
+
+
+@pytest.mark.parametrize("stall_ms", [5000, 12_000], ids=["retransmission", "resumption"])
+def test_upload_keeps_its_allowance_through_a_retransmission_backoff_at_the_recovery(stall_ms):
     allowances, recovery_ms = UploadAllowances(), DEADLINE_MS + 30_000
-    for now_ms in range(DEADLINE_MS - 13_000, recovery_ms + 5000, 100):
+    for now_ms in range(DEADLINE_MS - 13_000, recovery_ms + stall_ms, 100):
         is_congested = now_ms < recovery_ms
         allowances.record_bytes(2000 * is_congested)
         tick = UploadTick({KEY: min(now_ms, recovery_ms)}, **(LINK if is_congested else {}))
         allowances.process_tick(tick, now_ms, DEADLINE_MS, Parameters())
+    assert allowances.has_allowance(KEY)  # or its client would not resume
     assert allowances.stamp_reveal(KEY, now_ms) == DEADLINE_MS
 
 

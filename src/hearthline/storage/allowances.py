@@ -11,6 +11,7 @@ from typing import NamedTuple
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.rounds.windows import MAX_ALLOWANCE_MS, compute_retry_margin_ms
+from hearthline.timing import REQUEST_TIMEOUT_S
 
 UploadKey = tuple[int, PublicKey]  # round number and worker
 
@@ -67,14 +68,19 @@ class UploadAllowances:
 
     def has_allowance(self, key: UploadKey) -> bool:
         """Return whether the upload `key` earns an allowance here, which a move would forfeit."""
-        if not (self._is_congested or self._grace_ms) or key not in self._uploads:
+        upload = self._uploads.get(key)
+        if not upload or not (self._is_congested or self._grace_ms or self._get_delay_ms(upload)):
             return False
-        return self._uploads[key].is_advancing and self._is_allowed(key, self._now_ms)
+        return upload.is_advancing and self._is_allowed(key, self._now_ms)
 
     def process_tick(
         self, tick: UploadTick, now_ms: int, deadline_ms: int, parameters: Parameters
     ) -> None:
-        """An upload loses its allowance after `storage_timeout_ms` without a byte or a pause."""
+        """An upload loses its allowance after `storage_timeout_ms` without a byte or a pause.
+
+        One that the link has delayed may be in a retransmission backoff of that length. Its timeout
+        grows by up to `REQUEST_TIMEOUT_S`, after which its client resumes on a new connection.
+        """
         timeout_ms = parameters.storage_timeout_ms
         # Half of the retry margin is for a connection on a full link, or for a move to this node.
         margin_ms = compute_retry_margin_ms(parameters, parameters.reveal_window_ms)
@@ -92,7 +98,8 @@ class UploadAllowances:
             upload = previous.get(key)
             if upload:
                 upload.advanced_ms = upload.advanced_ms if size == upload.size else clock_ms
-                upload.is_advancing = clock_ms - upload.advanced_ms <= timeout_ms
+                backoff_ms = min(self._get_delay_ms(upload), 1000 * REQUEST_TIMEOUT_S)
+                upload.is_advancing = clock_ms - upload.advanced_ms <= timeout_ms + backoff_ms
             if not upload or (now_ms > deadline_ms and not upload.is_advancing):
                 upload = _Progress(now_ms, self._paused_ms, clock_ms)
             upload.size, self._uploads[key] = size, upload
@@ -108,11 +115,13 @@ class UploadAllowances:
         is_allowed = key in self._uploads and self._is_allowed(key, arrival_ms)
         return min(arrival_ms, self._deadline_ms) if is_allowed else arrival_ms
 
+    def _get_delay_ms(self, upload: _Progress) -> float:
+        """Return for how long the link has been the bottleneck since `upload` began."""
+        return self._paused_ms - upload.start_paused_ms
+
     def _is_allowed(self, key: UploadKey, time_ms: int) -> bool:
         upload = self._uploads[key]
-        allowance_ms = self._grace_ms + min(
-            self._paused_ms - upload.start_paused_ms, MAX_ALLOWANCE_MS
-        )
+        allowance_ms = self._grace_ms + min(self._get_delay_ms(upload), MAX_ALLOWANCE_MS)
         return (
             upload.start_ms <= self._last_start_ms and time_ms <= self._deadline_ms + allowance_ms
         )
