@@ -5,6 +5,7 @@ from collections.abc import Sequence
 from typing import NamedTuple, get_args
 
 from msgspec import UNSET, UnsetType
+from msgspec.structs import replace
 
 from hearthline.bench.events import ACKNOWLEDGED, CommitAttempt, RevealAttempt
 from hearthline.bench.history import History
@@ -27,6 +28,7 @@ from hearthline.protocol.records import Phase
 # Lower seeds keep the schedules with which their results were recorded.
 FIRST_EXTENDED_SEED = 100_000
 FIRST_SLOW_SEED = 200_000
+FIRST_LARGE_SEED = 300_000
 REPLACEMENTS: tuple[Action, ...] = ("replace_host", "migrate_storage")
 
 _VIRTUAL_HOST_LAUNCHER = "devtools.faults.hosts:open_virtual_hosts"
@@ -135,6 +137,22 @@ def build_fault_scenario(
     )
 
 
+def enlarge_updates(scenario: Scenario) -> Scenario:
+    """Return `scenario` with updates of 2.2 MB, which are packed and have previews.
+
+    The honest keys of an even seed are vetted, so most of their previews are folded.
+    """
+    return replace(
+        scenario,
+        init=scenario.init | {"rank": 512, "shard_sequence_count": 8},
+        workers=scenario.workers // 2,
+        vetted=scenario.seed % 2 == 0,
+        commit_window_s=16.0,
+        reveal_window_s=8.0,
+        audit_fraction=0.1,
+    )
+
+
 def check_round_progress(history: History) -> list[str]:
     """Return a violation for each planned round without an accepted update.
 
@@ -198,8 +216,8 @@ def draw_scenario(seed: int) -> Scenario:
     """Return a scenario in which each round but the last has one fault group for each role.
 
     Disks are lost within the pool's assumptions: once per run for a minority of coordinators, and
-    once for one storage node. From `FIRST_EXTENDED_SEED` on, there are further kinds of fault, and
-    from `FIRST_SLOW_SEED` on, slow links and disks.
+    once for one storage node. From `FIRST_EXTENDED_SEED` on, there are further kinds of fault,
+    from `FIRST_SLOW_SEED` on, slow links and disks, and from `FIRST_LARGE_SEED` on, large updates.
     """
     rng = random.Random(seed)
     coordinator_count = rng.choices(get_args(CoordinatorCount), weights=(1, 5, 4))[0]
@@ -222,7 +240,8 @@ def draw_scenario(seed: int) -> Scenario:
             anchor: Anchor = rng.choice([*_OFFSET_RANGES_S, "reveal_deadline"])
             offset_s = rng.uniform(*_OFFSET_RANGES_S[anchor])
             faults += schedule_fault_group(steps, round_number, anchor, offset_s)
-    return build_fault_scenario(faults, coordinator_count, seed)
+    scenario = build_fault_scenario(faults, coordinator_count, seed)
+    return enlarge_updates(scenario) if seed >= FIRST_LARGE_SEED else scenario
 
 
 def _extend_fault_group(rng: random.Random, steps: list[Step]) -> list[Step]:
