@@ -30,7 +30,7 @@ from hearthline.local.storage import run_storage_process
 from hearthline.protocol.arithmetic.packed_updates import encode_smaller_update
 from hearthline.protocol.arithmetic.preview_codec import encode_preview
 from hearthline.protocol.arithmetic.previews import choose_preview_format
-from hearthline.protocol.arithmetic.tensors import decode_update, encode_update
+from hearthline.protocol.arithmetic.tensors import decode_update, encode_update, is_packed_update
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.genesis import BlobRef
 from tests.support.storage_cluster import PARAMETERS, run_cluster
@@ -58,8 +58,9 @@ def run_node(pool, name, is_screened):
 class Client:
     """Uploads to one node and reads from it. Updates differ only in their suffix."""
 
-    def __init__(self, address, context, prefix):
+    def __init__(self, address, context, prefix, keeps_connection):
         self._address, self._context, self._prefix = address, context, prefix
+        self._keeps_connection = keeps_connection
         self._reader = http.client.HTTPSConnection(address, timeout=60, context=context)
 
     def run_jobs(self, jobs):
@@ -69,11 +70,17 @@ class Client:
                 MESSAGE_HEADER: msgspec.json.encode(submission.reveal),
                 "Content-Length": submission.blob.size,
             }
-            uploader = http.client.HTTPSConnection(self._address, timeout=60, context=self._context)
-            uploader.request("PUT", "/v1/reveals", [self._prefix, build_suffix(index)], headers)
+            uploader = self._reader
+            if not self._keeps_connection:
+                uploader = http.client.HTTPSConnection(
+                    self._address, timeout=60, context=self._context
+                )
+            uploader.request("PUT", "/v1/reveals", self._prefix + build_suffix(index), headers)
             response = uploader.getresponse()
-            assert response.status == 200, response.read()
-            uploader.close()
+            body = response.read()
+            assert response.status == 200, body
+            if not self._keeps_connection:
+                uploader.close()
             for blob in blobs:
                 self._reader.request("GET", f"/v1/blobs/{blob.digest}")
                 response, size = self._reader.getresponse(), 0
@@ -103,7 +110,7 @@ async def measure_phases(directory, options):
         digests = [hasher.copy().update(build_suffix(index)).hexdigest() for index in indexes]
         submissions = await cluster.open_reveal_window(
             [BlobRef(digest, len(prefix) + len(build_suffix(0))) for digest in digests],
-            are_packed=not options.plain,
+            are_packed=is_packed_update(prefix),
             commit_window_ms=1000 + 8 * len(digests),
             replica_count=options.copies,
             min_preview_update_size=1 if options.preview_readers else 10**9,
@@ -125,7 +132,7 @@ async def measure_phases(directory, options):
 
         context = ssl.create_default_context(cafile=cluster.pool.config.ca_file)
         nodes = cluster.pool.config.storage * options.clients
-        clients = [Client(node.listen, context, prefix) for node in nodes]
+        clients = [Client(node.listen, context, prefix, options.keep_alive) for node in nodes]
         processes = [psutil.Process(cluster.processes.get_pid(name)) for name in cluster.names]
         processes += [child for process in processes for child in process.children()]
         for thread in (thread for process in processes for thread in process.threads()):
@@ -156,6 +163,7 @@ def main():
     parser.add_argument("--readers", type=int, default=1, help="of each whole update")
     parser.add_argument("--preview-readers", type=int, default=5, help="0: derive no preview")
     parser.add_argument("--plain", action="store_true", help="updates are not packed")
+    parser.add_argument("--keep-alive", action="store_true", help="reveals need no handshake")
     parser.add_argument("--screened", action="store_true", help="previews are rounded, not folded")
     parser.add_argument("--clients", type=int, default=2, help="per process")
     parser.add_argument("--reveals", type=int, default=8, help="per client and phase")
