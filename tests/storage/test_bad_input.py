@@ -23,6 +23,7 @@ def get_peak_memory(cluster):
 
 async def test_internal_endpoints_need_the_peer_token(single_node_cluster):
     routes = [("PUT", f"{path}/{'0' * 64}") for path in ("files", "replicas")]
+    routes += [("PUT", "reveals")]
     routes += [("POST", path) for path in ("replicas/" + "0" * 64, "inventory", "losses")]
     for token in (None, "0" * 64, single_node_cluster.pool.get_storage_token(NODE)):
         client = single_node_cluster.create_client(peer_token=token)

@@ -19,7 +19,7 @@ WRITE_COUNT = 64
 
 def run_counting_storage(pool, name):
     """Block copies until the file `resume` exists. Record each copy and each check as a file."""
-    run_copies, log_commit = Replicator._run_copies, home_module.HomeService._log_commit
+    run_copies, log_commit = Replicator.run_copies, home_module.HomeService._log_commit
 
     async def count_copies(self, blob, *arguments, **options):
         (pool.path / f"{blob.digest}.copy").touch()
@@ -30,7 +30,7 @@ def run_counting_storage(pool, name):
         (pool.path / f"{message.key}.checked").touch()
         return log_commit(self, message, *arguments)
 
-    Replicator._run_copies, home_module.HomeService._log_commit = count_copies, count_commits
+    Replicator.run_copies, home_module.HomeService._log_commit = count_copies, count_commits
     home_module.MAX_FORWARDED_MESSAGES = COMMIT_COUNT
     run_storage_process(pool, name)
 
@@ -90,13 +90,13 @@ async def test_queued_commit_that_another_node_has_logged_is_not_copied(burst):
 
 
 def run_slow_storage(pool, name):
-    run_copies = Replicator._run_copies
+    run_copies = Replicator.run_copies
 
     async def delay_copies(*arguments, **options):
         await asyncio.sleep(3.5)
         return await run_copies(*arguments, **options)
 
-    Replicator._run_copies = delay_copies
+    Replicator.run_copies = delay_copies
     run_faulty_storage(pool, name)
 
 

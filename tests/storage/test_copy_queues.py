@@ -9,11 +9,16 @@ import pytest
 
 from hearthline.client.failover import NodeRequest
 from hearthline.client.storage import StorageClient
+from hearthline.protocol.crypto import Signed, compute_digest
+from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.genesis import BlobRef, StorageNode
+from hearthline.protocol.messages import Reveal
 from hearthline.protocol.parameters import Parameters
-from hearthline.storage import copy_queues
+from hearthline.storage import copy_queues, reveal_copies, timing
 from hearthline.storage.copy_queues import NodeBacklog, PeerQueue
-from hearthline.storage.replication import Replicator, RevealCopies
+from hearthline.storage.replication import Replicator
+from hearthline.storage.reveal_copies import RevealCopier, RevealCopies
+from tests.support.storage_cluster import wait_until
 
 BLOB = BlobRef("0" * 64, 1000)
 
@@ -25,7 +30,7 @@ def clock(monkeypatch):
     return clock
 
 
-def create_replicator(site_size, remaining_s):
+def create_copier(site_size, remaining_s):
     """Return that of node a0, whose copyset is a0, b0 and c0. Every copy succeeds at once."""
     names = [f"{site}{index}" for site in "abc" for index in range(site_size)]
     peers = StorageClient(StorageNode(name, f"http://{name}", site=name[0]) for name in names)
@@ -42,7 +47,19 @@ def create_replicator(site_size, remaining_s):
     context.name, context.status.reveal_deadline_ms = "a0", 600_000
     context.coordinator.get_pool_time_ms.return_value = 0
     ingress = Mock(priority_s=0.0, get_remaining_s=lambda: remaining_s, get_read_lag_s=float)
-    return Replicator(context, Mock(ingress=ingress))
+    context.start_task = asyncio.create_task
+    transfers = Mock(ingress=ingress)
+    return RevealCopier(context, Replicator(context, transfers), transfers)
+
+
+def store_reveal(copier, data=None, check_receipt=None):
+    reveal = Reveal(1, compute_digest(data or b""), BLOB.size, "0" * 64)
+    entry = RevealEntry(Signed(reveal, "0" * 64, "0" * 128), 0, (), 0, b"")
+    location, check_receipt = (
+        copier.get_update_location(1),
+        check_receipt or AsyncMock(return_value=None),
+    )
+    return copier.store_reveal(RevealCopies(data), entry, location, check_receipt)
 
 
 @pytest.mark.parametrize(
@@ -59,15 +76,15 @@ def create_replicator(site_size, remaining_s):
 async def test_peer_that_lags_alone_is_replaced_in_its_site(
     clock, site_size, remaining_s, ages_s, expected
 ):
-    replicator, now_s = create_replicator(site_size, remaining_s), clock.now_s
+    copier, now_s = create_copier(site_size, remaining_s), clock.now_s
     with contextlib.ExitStack() as stack:
         for name, age_s in ages_s.items():
             clock.now_s = now_s - age_s
-            stack.enter_context(replicator._get_queue(name).backlog.track_operation("copy"))
-        clock.now_s, location = now_s, replicator.get_update_location(1)
-        blob = await replicator.store_copies(BLOB, location, reveal=RevealCopies())
-    assert blob.holders[0] == "a0"
-    assert set(blob.holders) == expected
+            stack.enter_context(copier._get_queue(name).backlog.track_operation("copy"))
+        clock.now_s = now_s
+        holders = await store_reveal(copier)
+    assert holders[0] == "a0"
+    assert set(holders) == expected
 
 
 @pytest.mark.parametrize(
@@ -79,14 +96,13 @@ async def test_peer_that_reports_a_longer_backlog_gets_no_copies_for_a_while(
     async def send_request(name, *arguments, **options):
         return 2.0 * (name == "b0")
 
-    replicator = create_replicator(2, 1)
-    replicator._context.peers.send_request = send_request
-    location = replicator.get_update_location(1)
-    assert "b0" in (await replicator.store_copies(BLOB, location, reveal=RevealCopies())).holders
+    copier = create_copier(2, 1)
+    copier._context.peers.send_request = send_request
+    assert "b0" in await store_reveal(copier)
     clock.now_s += elapsed_s
-    with replicator.backlog.track_operation("other reveal", own_age_s):
-        blob = await replicator.store_copies(BLOB, location, reveal=RevealCopies())
-    assert set(blob.holders) == {"a0", expected, "c0"}
+    with copier.backlog.track_operation("other reveal", own_age_s):
+        holders = await store_reveal(copier)
+    assert set(holders) == {"a0", expected, "c0"}
 
 
 def test_unread_reveals_count_as_a_backlog(clock):
@@ -121,10 +137,53 @@ async def test_waiting_copy_is_not_stalled_while_a_running_one_advances(clock):
 
 
 async def test_early_copies_leave_half_of_the_slots_free():
-    replicator, file = create_replicator(1, 100), Mock()
+    copier, file = create_copier(1, 100), Mock()
     reveals = [RevealCopies() for _ in range(10)]
     for reveal in reveals:
-        replicator.start_early_copies(reveal, file, BLOB, replicator.get_update_location(1))
+        copier.start_early_copies(reveal, file, BLOB, copier.get_update_location(1))
     assert [len(reveal.early_copies) for reveal in reveals] == 5 * [2] + 5 * [0]
     for reveal in reveals:
         reveal.cancel_early_copies()
+
+
+def block_copies(copier):
+    """Return the event that lets all copies end, and the list of their peers."""
+    is_released, names = asyncio.Event(), []
+
+    async def send_request(name, *arguments, **options):
+        names.append(name)
+        await is_released.wait()
+        return 0.0
+
+    copier._context.peers.send_request = send_request
+    copier._context.parameters = Parameters(storage_timeout_ms=600_000)
+    return is_released, names
+
+
+async def test_small_updates_share_the_batch_after_the_running_one(monkeypatch):
+    monkeypatch.setattr(timing, "COPY_BATCH_S", 600)
+    is_released, names = block_copies(copier := create_copier(1, 100))
+    tasks = [asyncio.create_task(store_reveal(copier, b"first"))]
+    await wait_until(lambda: len(names) == 2)
+    tasks += [asyncio.create_task(store_reveal(copier, b"%d" % index)) for index in range(25)]
+    await wait_until(lambda: copier._open_batch)
+    tasks.pop().cancel()
+    await wait_until(lambda: len(copier._open_batch.entries) == 8)
+    is_released.set()
+    assert await asyncio.gather(*tasks) == 25 * [("a0", "b0", "c0")]
+    calls = copier._context.store.add_synced_blobs.await_args_list
+    assert [len(call.args[0]) for call in calls] == [1, 16, 8]
+    assert len(names) == 6
+
+
+async def test_reveal_that_is_logged_while_it_waits_is_not_copied(monkeypatch):
+    monkeypatch.setattr(reveal_copies, "_MAX_RUNNING_BATCHES", 1)
+    monkeypatch.setattr(reveal_copies, "LOG_TIMEOUT_S", -1)
+    is_released, names = block_copies(copier := create_copier(1, 100))
+    check_receipt = AsyncMock(return_value="receipt")
+    results = asyncio.gather(store_reveal(copier), store_reveal(copier, None, check_receipt))
+    await wait_until(lambda: len(names) == 2)
+    check_receipt.assert_not_awaited()
+    is_released.set()
+    assert await results == [("a0", "b0", "c0"), ()]
+    assert len(names) == 2

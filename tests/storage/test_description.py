@@ -101,13 +101,13 @@ async def test_bytes_that_the_disk_changed_are_not_described(context, size):
 
 @pytest.mark.parametrize("key", FORMATS)
 async def test_lost_preview_is_derived_again_until_its_round_is_final(context, key, monkeypatch):
+    monkeypatch.setattr(description, "MAX_CACHED_SIZE", 2**18)
     result = await describe_update(context, previews := PreviewCache(context), key, 0)
     previews.record_source(RevealEntry(sign_reveal(key), 0, (), *result))
     expected = await read_preview(context, previews, result.preview)
-    monkeypatch.setattr(description, "MAX_CACHED_SIZE", len(expected))
 
     async def lose_preview():
-        previews.add_preview(b"other")
+        previews.add_preview(bytes(2**18))
         await context.store.remove_blob(result.preview.digest, Location(BlobKind.SUM, 1))
 
     await lose_preview()

@@ -14,7 +14,8 @@ from tests.support.storage_cluster import PARAMETERS, read_raw_response, run_clu
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
-async def test_reveals_and_reads_pass_a_failed_node(cluster, fault):
+async def test_reveals_and_reads_pass_a_failed_node(sized_cluster, fault):
+    cluster = sized_cluster
     submissions = await cluster.open_reveal_window(24)
     await cluster.upload_reveals(submissions[:12])
     getattr(cluster.processes, fault)("storage-0")
@@ -69,7 +70,8 @@ async def test_reveal_at_the_deadline_survives_a_paused_coordinator(tmp_path):
         assert (await cluster.finish_round()).reveal_count == 12
 
 
-async def test_no_receipt_without_a_write_quorum(cluster):
+async def test_no_receipt_without_a_write_quorum(sized_cluster):
+    cluster = sized_cluster
     (submission,) = await cluster.open_reveal_window()
     for name in cluster.names[1:]:
         cluster.processes.kill_node(name)
@@ -83,7 +85,14 @@ async def test_no_receipt_without_a_write_quorum(cluster):
     assert cluster.list_holders(submission.blob) == {"storage-0", "storage-2"}
 
 
-async def test_acknowledged_reveals_survive_the_crash_of_all_nodes(cluster):
+@pytest.fixture(params=[10_000, 100_000], ids=["batched", "large"])
+async def sized_cluster(tmp_path, request):
+    async with run_cluster(tmp_path, value_count=request.param) as cluster:
+        yield cluster
+
+
+async def test_acknowledged_reveals_survive_the_crash_of_all_nodes(sized_cluster):
+    cluster = sized_cluster
     submissions = await cluster.open_reveal_window(60)
     uploads = [asyncio.ensure_future(cluster.upload_reveals([item])) for item in submissions]
     await asyncio.wait(uploads, return_when=asyncio.FIRST_COMPLETED)

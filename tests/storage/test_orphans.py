@@ -14,8 +14,9 @@ RECEIVER = "storage-0"
 
 
 @pytest.mark.parametrize("action", ["kill_node", "pause_node"])
-async def test_replica_logs_the_reveal_of_a_failed_receiver(tmp_path, action):
-    async with run_cluster(tmp_path, start_storage=start_faulty_storage) as cluster:
+@pytest.mark.parametrize("value_count", [10_000, 100_000], ids=["batched", "large"])
+async def test_replica_logs_the_reveal_of_a_failed_receiver(tmp_path, action, value_count):
+    async with run_cluster(tmp_path, 3, value_count, start_storage=start_faulty_storage) as cluster:
         (submission,) = await cluster.open_reveal_window()
         faults = [inject_fault(cluster, name, "block-fsync", "update-") for name in cluster.names]
         upload = asyncio.create_task(

@@ -8,7 +8,7 @@ from hearthline.client.storage_reveals import RevealUpload, UploadState
 from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
-from hearthline.storage import node, replication, reveals, timing
+from hearthline.storage import node, reveal_copies, reveals, timing
 from tests.support.disk_faults import inject_fault
 from tests.support.storage_cluster import read_raw_response, run_proxied_cluster, wait_until
 
@@ -172,7 +172,7 @@ async def test_slow_node_redirects_only_a_late_reveal_whose_sender_allows_it(tmp
 
 def run_storage_with_low_limits(pool, name):
     reveals.MAX_INTERRUPTED_UPLOADS = reveals.MAX_UNCHECKED_UPLOADS = 4
-    replication.MAX_CONCURRENT_COPIES = 2
+    reveal_copies.MAX_CONCURRENT_COPIES = 2
     return node.run_storage(pool, name)
 
 

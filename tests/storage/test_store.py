@@ -3,6 +3,7 @@ import errno
 import functools
 import itertools
 import os
+from unittest.mock import Mock
 
 import numpy as np
 import pytest
@@ -10,6 +11,7 @@ from hypothesis import given, settings
 from hypothesis import strategies as st
 
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
+from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.storage.bodies import VectorParser
 from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Location
@@ -146,3 +148,28 @@ async def test_directory_that_cannot_be_listed_does_not_count_as_empty(tmp_path,
         monkeypatch.setattr(os, name, functools.partial(deny_listing, getattr(os, name)))
     with pytest.raises(HearthlineError, match=r"permanent-0: Permission denied"):
         open_store(tmp_path)
+
+
+async def test_small_blobs_are_fsynced_with_their_directories(tmp_path, monkeypatch):
+    synced_inodes = set()
+    monkeypatch.setattr(os, "fsync", lambda file: synced_inodes.add(os.fstat(file).st_ino))
+    store = open_store(tmp_path / "node")
+    await add_bytes(store, b"unsynced", ROUND_1)
+    blobs = {compute_digest(data): data for data in (b"first", b"second", b"unsynced")}
+    await store.add_synced_blobs(blobs, ROUND_1)
+    paths = list(map(store.get_path, blobs))
+    assert [path.read_bytes() for path in paths] == list(blobs.values())
+    assert synced_inodes == {item.stat().st_ino for item in [*paths, *paths[0].parents[:4]]}
+    assert all(store.has_durable_copy(digest, ROUND_1) for digest in blobs)
+    assert store.get_cached_bytes(compute_digest(b"first")) == b"first"
+    await store.remove_location(ROUND_1)
+    assert store.get_cached_bytes(compute_digest(b"first")) is None
+
+
+async def test_small_blobs_whose_fsync_failed_are_not_stored(tmp_path, monkeypatch):
+    store = open_store(tmp_path)
+    monkeypatch.setattr(os, "fsync", Mock(side_effect=[None, OSError(errno.EIO, "I/O error")]))
+    with pytest.raises(RefusedError, match="unavailable: the node's disk failed"):
+        await store.add_synced_blobs({compute_digest(data): data for data in (b"a", b"b")}, ROUND_1)
+    assert store.blob_count == 0
+    assert not [path for path in tmp_path.rglob("*") if path.is_file()]

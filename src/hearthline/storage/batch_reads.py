@@ -17,16 +17,21 @@ async def send_blobs(
     sender: BlobSender, store: BlobStore, request: web.Request, digests: Sequence[Digest]
 ) -> web.StreamResponse:
     """Answer `request` with the concatenation of the local `digests`, which the client verifies."""
-    files = [(store.get_whole_file(digest), store.get_size(digest)) for digest in digests]
+    files = [
+        (store.get_cached_bytes(digest) or store.get_whole_file(digest), store.get_size(digest))
+        for digest in digests
+    ]
     if (largest_size := max(size for _, size in files)) > MAX_BATCHED_BLOB_SIZE:
         message = f"a blob has {largest_size} bytes, above the limit of {MAX_BATCHED_BLOB_SIZE}"
         raise RefusedError(ErrorCode.TOO_LARGE, message)
 
     async def read_range(offset: int, end: int) -> AsyncGenerator[Buffer, None]:
         page = bytearray()
-        for path, size in files:
-            if offset < size and end > 0:
-                async for chunk in read_file(path, max(0, offset), min(size, end)):
+        for source, size in files:
+            if isinstance(source, bytes):
+                page += source[max(0, offset) : max(0, end)]
+            elif offset < size and end > 0:
+                async for chunk in read_file(source, max(0, offset), min(size, end)):
                     page += chunk
             offset, end = offset - size, end - size
             if len(page) >= CHUNK_SIZE:

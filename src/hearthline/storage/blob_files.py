@@ -3,6 +3,7 @@
 import contextlib
 import os
 import re
+import sys
 from enum import Enum
 from pathlib import Path
 
@@ -73,3 +74,30 @@ def replace_file(source: Path, target: Path) -> None:
         link.replace(target)
     finally:
         link.unlink(missing_ok=True)
+
+
+def write_synced_files(files: dict[str, bytes], directory: Path, temporary_directory: Path) -> None:
+    """Write and fsync `files` by their names, or after an error, leave none of them."""
+    descriptors, paths = [], []
+    try:
+        directory.mkdir(parents=True, exist_ok=True)
+        for name, data in files.items():
+            paths.append(path := f"{temporary_directory}/small-{name}")
+            descriptors.append(
+                descriptor := os.open(path, os.O_WRONLY | os.O_CREAT | os.O_TRUNC, 0o666)
+            )
+            while data:
+                data = data[os.write(descriptor, data) :]
+            if sys.platform == "linux":  # starts the writeback, so that one commit covers all files
+                os.posix_fadvise(descriptor, 0, 0, os.POSIX_FADV_DONTNEED)
+            os.rename(path, target := f"{directory}/{name}")  # a killed process leaves no part
+            paths[-1] = target
+        for descriptor in descriptors:
+            os.fsync(descriptor)
+    except OSError:
+        for path in paths:
+            Path(path).unlink(missing_ok=True)
+        raise
+    finally:
+        for descriptor in descriptors:
+            os.close(descriptor)

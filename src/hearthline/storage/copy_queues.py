@@ -9,13 +9,15 @@ from collections.abc import AsyncIterator, Callable, Hashable, Iterable, Iterato
 from hearthline.client.failover import NodeRequest
 from hearthline.timing import POLL_INTERVAL_S
 
+MAX_CONCURRENT_COPIES = 10  # to one peer; each has a warm connection
+
 _LAG_FACTOR = 2  # an overload that all nodes share moves no work
 _PEER_SAMPLE_COUNT = 4
 _REPORT_LIFETIME_S = 3.0  # a peer that gets no copies sends no newer one
 
 
 class Backlog:
-    """Unfinished operations."""
+    """Unfinished operations, roughly in the order of their start."""
 
     def __init__(self) -> None:
         self._starts_s: dict[Hashable, float] = {}
@@ -27,7 +29,7 @@ class Backlog:
     def age_s(self) -> float:
         """The time since the oldest operation started; 0 without any."""
         now_s = time.monotonic()
-        return now_s - min(self._starts_s.values(), default=now_s)
+        return now_s - next(iter(self._starts_s.values()), now_s)
 
     @contextlib.contextmanager
     def track_operation(self, key: Hashable, age_s: float = 0.0) -> Iterator[None]:

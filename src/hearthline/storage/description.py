@@ -5,7 +5,7 @@ A preview is never copied or fsynced. Each holder of the update derives it when 
 
 import asyncio
 import contextlib
-from collections import OrderedDict, deque
+from collections import deque
 from functools import partial
 from pathlib import Path
 from typing import NamedTuple
@@ -33,7 +33,7 @@ from hearthline.protocol.messages import Reveal
 from hearthline.storage.bodies import VectorParser
 from hearthline.storage.context import NodeContext, RoundSeeds
 from hearthline.storage.disk import WRITE_BUFFER_SIZE, PartialFile
-from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.store import BlobKind, Location, MemoryCache
 
 MAX_CACHED_SIZE = 2**26  # of all small previews
 
@@ -152,19 +152,14 @@ class PreviewCache:
 
     def __init__(self, context: NodeContext) -> None:
         self._context = context
-        self._previews: OrderedDict[Digest, bytes] = OrderedDict()  # oldest first
-        self._total_size = 0
+        self._previews = MemoryCache(MAX_CACHED_SIZE)
         self._round_number = 0
         self._messages: dict[Digest, Signed[Reveal]] = {}  # of that round, by their preview
         self._derivations: dict[Digest, asyncio.Task[None]] = {}
 
     def add_preview(self, data: bytes) -> BlobRef:
         """Keep `data` until newer previews displace it."""
-        digest = compute_digest(data)
-        self._total_size += len(data) - len(self._previews.pop(digest, b""))
-        self._previews[digest] = data
-        while self._total_size > MAX_CACHED_SIZE:
-            self._total_size -= len(self._previews.popitem(last=False)[1])
+        self._previews.add_blob(digest := compute_digest(data), data)
         return BlobRef(digest, len(data))
 
     def record_source(self, entry: RevealEntry) -> None:
@@ -179,13 +174,13 @@ class PreviewCache:
         context, message = self._context, self._messages.get(digest)
         if message is None or message.body.round_number <= context.status.final_round_number:
             return None
-        if digest not in self._previews and not context.store.get_path(digest):
+        if not self._previews.get_blob(digest) and not context.store.get_path(digest):
             if digest not in self._derivations:
                 task = context.start_task(self._derive_preview(message))
                 task.add_done_callback(lambda _: self._derivations.pop(digest))
                 self._derivations[digest] = task
             await asyncio.shield(self._derivations[digest])
-        return self._previews.get(digest)
+        return self._previews.get_blob(digest)
 
     async def _derive_preview(self, message: Signed[Reveal]) -> None:
         context, reveal = self._context, message.body

@@ -55,7 +55,7 @@ class Disk:
         self.free_size = shutil.disk_usage(partial_directory).free
         self.partial_files: set[PartialFile] = set()
         self.write_slots = asyncio.Semaphore(_WRITE_SLOT_COUNT)
-        self._partial_directory = partial_directory
+        self.partial_directory = partial_directory
         self.reserved_size = reserved_size
         self._sync_count = 0  # of operations in progress
         self._sync_progress_s = 0.0  # when one last ended, or the first of them started
@@ -90,7 +90,7 @@ class Disk:
     def create_partial_file(self, size: int) -> "PartialFile":
         """Return a new file for `size` bytes, or with `size` 0, one that will not be fsynced."""
         self.check_writable(size)
-        return PartialFile(self, self._partial_directory / str(next(self._file_numbers)), size)
+        return PartialFile(self, self.partial_directory / str(next(self._file_numbers)), size)
 
     def run_operation(
         self, operation: Callable[[], ResultT], *, is_slow: bool = False
@@ -122,7 +122,7 @@ class Disk:
 
     def start_speed_probe(self) -> Future[None]:
         """Write a file to the device and read it back, in the background."""
-        path = self._partial_directory / f"probe-{next(self._file_numbers)}"
+        path = self.partial_directory / f"probe-{next(self._file_numbers)}"
         return self._sync_executor.submit(_write_and_read, path, _SPEED_PROBE_SIZE)
 
     async def monitor_health(self) -> None:
@@ -163,12 +163,12 @@ class Disk:
         self.error = error
 
     def _probe_disk(self) -> None:
-        self._partial_directory.mkdir(parents=True, exist_ok=True)
-        self.free_size = shutil.disk_usage(self._partial_directory).free
+        self.partial_directory.mkdir(parents=True, exist_ok=True)
+        self.free_size = shutil.disk_usage(self.partial_directory).free
         if self.free_size < self.reserved_size:
             message = f"{self.free_size} bytes are free, below the reserve of {self.reserved_size}"
             raise OSError(errno.ENOSPC, message)
-        _write_and_read(self._partial_directory / "probe", 1)
+        _write_and_read(self.partial_directory / "probe", 1)
 
 
 class PartialFile:
@@ -213,6 +213,10 @@ class PartialFile:
         self._chunks.append(chunk)
         self._buffered_size += len(chunk)
         self.size += len(chunk)
+
+    def get_unwritten_bytes(self) -> bytes | None:
+        """Return the whole content, unless a part has left the buffer."""
+        return b"".join(self._chunks) if self._buffered_size == self.size else None
 
     async def drain(self) -> None:
         """Start writing the buffer if it is full."""

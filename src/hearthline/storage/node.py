@@ -69,6 +69,7 @@ from hearthline.storage.relay import BlobRelay
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice, Repairer
 from hearthline.storage.replication import Replicator
 from hearthline.storage.restore import RestoreLimit, UpdateLocator, find_recorded_blob
+from hearthline.storage.reveal_copies import REVEAL_COPIES_PATH, RevealCopier
 from hearthline.storage.reveals import RevealQuery, RevealReceiver
 from hearthline.storage.round_file import RoundFile
 from hearthline.storage.scrub import Scrubber
@@ -87,9 +88,7 @@ _logger = logging.getLogger(__name__)
 
 class _BlobQuery(msgspec.Struct, frozen=True):
     digest: Digest
-    size: Count | None = (
-        None  # GET: a node that lacks the blob may relay it. PUT: a trailer follows
-    )
+    size: Count | None = None  # if set, a node that lacks the blob may relay it
     kind: BlobKind = BlobKind.PERMANENT
     round_number: Count = 0
     copyset: Copyset = ""
@@ -98,6 +97,13 @@ class _BlobQuery(msgspec.Struct, frozen=True):
     @property
     def location(self) -> Location:
         return Location(self.kind, self.round_number, self.copyset)
+
+
+class _CopiesQuery(msgspec.Struct, frozen=True):
+    round_number: Count
+    copyset: Copyset
+    digest: Digest | None = None  # of a large update; a batch has none
+    size: Count = 0
 
 
 class _RoundQuery(msgspec.Struct, frozen=True):
@@ -121,7 +127,8 @@ class StorageServer:
         self._replicator = replicator = Replicator(context, transfers)
         self._relay = relay = BlobRelay(context)
         self._previews = previews = PreviewCache(context)
-        self._reveals = RevealReceiver(context, replicator, self._heartbeats, ingress, previews)
+        self._copier = copier = RevealCopier(context, replicator, transfers)
+        self._reveals = RevealReceiver(context, copier, self._heartbeats, ingress, previews)
         self._orphans = OrphanMonitor(
             context, self._heartbeats, self._reveals.get_stamp, self._reveals.adopt_reveal
         )
@@ -162,6 +169,7 @@ class StorageServer:
                 web.post("/v1/blobs/{digest}/scrub", self._scrub_blob),
                 web.put("/internal/v1/files/{digest}", self._put_public_file),
                 web.put("/internal/v1/replicas/{digest}", self._put_replica),
+                web.put(REVEAL_COPIES_PATH, self._put_reveal_copies),
                 web.post("/internal/v1/replicas/{digest}", self._retain_replica),
                 web.get("/internal/v1/copysets/{digest}", self._get_copyset),
                 web.post("/internal/v1/inventory", self._compare_inventory),
@@ -373,15 +381,23 @@ class StorageServer:
     async def _put_replica(self, request: web.Request) -> web.Response:
         self._require_peer(request)
         query = service.read_parameters(request, _BlobQuery)
-        blob = BlobRef(query.digest, query.size or request.content_length or 0)
-        reveal = await self._replicator.receive_blob(
-            request, blob, query.location, bool(query.size)
-        )
-        if reveal is not None:
-            self._previews.record_source(reveal.entry)
-            self._orphans.record_copy(reveal)
+        blob = BlobRef(query.digest, request.content_length or 0)
+        await self._replicator.receive_blob(request, blob, query.location)
         await self._context.store.sync_blob(blob.digest)
-        return service.encode_response(self._replicator.backlog.age_s if reveal else None)
+        return service.encode_response(None)
+
+    async def _put_reveal_copies(self, request: web.Request) -> web.Response:
+        self._require_peer(request)
+        query = service.read_parameters(request, _CopiesQuery)
+        blob = BlobRef(query.digest, query.size) if query.digest else None
+        location = Location(BlobKind.UPDATE, query.round_number, query.copyset)
+        reveals = await self._copier.receive_reveals(request, location, blob)
+        for entry in reveals.entries:
+            self._previews.record_source(entry)
+        self._orphans.record_copies(reveals)
+        if blob is not None:
+            await self._context.store.sync_blob(blob.digest)
+        return service.encode_response(self._copier.backlog.age_s)
 
     async def _retain_replica(self, request: web.Request) -> web.Response:
         self._require_peer(request)

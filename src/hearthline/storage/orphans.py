@@ -22,7 +22,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Reveal
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
-from hearthline.storage.replication import CopiedReveal
+from hearthline.storage.reveal_copies import CopiedReveals
 from hearthline.timing import CHECK_INTERVAL_S, NODE_TIMEOUT_S, STALL_TIMEOUT_S
 
 RevealKey = tuple[int, PublicKey]  # round number and worker
@@ -114,12 +114,12 @@ class OrphanMonitor:
             raise RefusedError(ErrorCode.NOT_FOUND, "the node has no such unlogged reveal")
         return service.encode_response(stamp.arrival_ms)
 
-    def record_copy(self, reveal: CopiedReveal) -> None:
-        """Watch `reveal`, whose bytes are in the store."""
-        if reveal.receiver not in self._copies:
-            self._copies[reveal.receiver] = []
-            self._context.start_task(self._watch_receiver(reveal.receiver))
-        self._copies[reveal.receiver].append(reveal.entry)
+    def record_copies(self, reveals: CopiedReveals) -> None:
+        """Watch `reveals`, whose bytes are in the store."""
+        if reveals.receiver not in self._copies:
+            self._copies[reveals.receiver] = []
+            self._context.start_task(self._watch_receiver(reveals.receiver))
+        self._copies[reveals.receiver] += reveals.entries
 
     async def _watch_receiver(self, name: str) -> None:
         context, copies = self._context, self._copies[name]

@@ -30,6 +30,7 @@ MAX_BUCKET_SEARCHES = 64
 _HEADERS = {"Content-Type": "application/octet-stream"}
 _MAX_PAGE_ITEM_COUNT = 64  # each costs a system call; requests take turns after each page
 _BLOB_HEADERS = {"Accept-Ranges": "bytes", "Cache-Control": "public, max-age=31536000, immutable"}
+_WHOLE_BLOB_HEADERS = _HEADERS | _BLOB_HEADERS
 
 
 class BlobSender:
@@ -56,7 +57,10 @@ class BlobSender:
         self, request: web.Request, digest: Digest, claimed_size: int | None, kind: TransferKind
     ) -> web.StreamResponse:
         """Answer a GET or HEAD `request` for `digest`. With `claimed_size`, it may be relayed."""
-        size, read_range = await self._open_blob(digest, claimed_size)
+        data = self._store.get_cached_bytes(digest) or await self._previews.fetch_preview(digest)
+        if data and len(data) <= CHUNK_SIZE and "Range" not in request.headers:
+            return web.Response(body=data, headers=_WHOLE_BLOB_HEADERS)
+        size, read_range = await self._open_blob(digest, claimed_size, data)
         response = web.StreamResponse(headers=_BLOB_HEADERS)
         offset, end = 0, size
         if "Range" in request.headers:
@@ -172,10 +176,12 @@ class BlobSender:
             self._store.add_suspect(blob.digest)
             raise
 
-    async def _open_blob(self, digest: Digest, claimed_size: int | None) -> tuple[int, RangeReader]:
+    async def _open_blob(
+        self, digest: Digest, claimed_size: int | None, data: bytes | None
+    ) -> tuple[int, RangeReader]:
         store = self._store
-        if preview := await self._previews.fetch_preview(digest):
-            return len(preview), lambda offset, end: split_buffer(memoryview(preview)[offset:end])
+        if data:
+            return len(data), lambda offset, end: split_buffer(memoryview(data)[offset:end])
         await store.verify_blob_once(digest)
         if (
             claimed_size

@@ -4,7 +4,7 @@
    checksum, sketch and preview. A large update is forwarded to its replicas meanwhile.
 2. The last byte gets the reveal's only stamp. Nothing before that waits for the log, for a peer or
    for another upload. While the node has the bytes, only the seal discards a stamp.
-3. `_decide_reveal` finishes the copies, each of which ends with the log entry, and logs that.
+3. `_decide_reveal` finishes the copies, each of which carries the log entry, and logs that.
 
 A replica enters at `adopt_reveal` if the receiver fails. See journal/one-pass-storage.md.
 """
@@ -41,7 +41,7 @@ from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.ingress import Ingress, has_received_body
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.orphans import RevealKey, Stamp, fetch_stamps_ms, get_reveal_key
-from hearthline.storage.replication import CopiedReveal, Replicator, RevealCopies
+from hearthline.storage.reveal_copies import MAX_BATCHED_SIZE, RevealCopier, RevealCopies
 from hearthline.storage.unchecked import UncheckedLimit
 from hearthline.storage.upload import IncompleteUploads, Precheck, StageTimer, Upload
 from hearthline.timing import CHECK_INTERVAL_S, POLL_INTERVAL_S, STALL_TIMEOUT_S
@@ -67,7 +67,7 @@ class _StampedReveal:
     """A reveal of which the node has all bytes, until it is logged or refused."""
 
     message: Signed[Reveal]
-    copies: RevealCopies = field(default_factory=RevealCopies)
+    copies: RevealCopies
     timer: StageTimer = field(default_factory=StageTimer)
     read_lag_s: float = 0.0  # from the arrival of its last byte until the node had read that
     previous_node: str = ""
@@ -83,13 +83,13 @@ class RevealReceiver:
     def __init__(
         self,
         context: NodeContext,
-        replicator: Replicator,
+        copier: RevealCopier,
         heartbeats: HeartbeatLogger,
         ingress: Ingress,
         previews: PreviewCache,
     ) -> None:
         self._context = context
-        self._replicator = replicator
+        self._copier = copier
         self._heartbeats = heartbeats
         self._arrivals_ms = heartbeats.planner.reveal_arrivals_ms
         self._ingress = ingress
@@ -206,9 +206,9 @@ class RevealReceiver:
         remaining_s = (time.monotonic() - upload.start_s) * (reveal.size - size) / size
         if remaining_s < timing.MAX_EARLY_COPY_S and self._context.is_member:
             self._forwarded_keys.add(upload.key)
-            location = self._replicator.get_update_location(reveal.round_number)
+            location = self._copier.get_update_location(reveal.round_number)
             blob = BlobRef(reveal.digest, reveal.size)
-            self._replicator.start_early_copies(upload.copies, upload.file, blob, location)
+            self._copier.start_early_copies(upload.copies, upload.file, blob, location)
 
     async def _resolve_precheck(
         self, request: web.Request, key: RevealKey, precheck: Precheck, error: RefusedError
@@ -252,8 +252,8 @@ class RevealReceiver:
                 self._incomplete.drop_upload(
                     upload, "the node has this reveal; retry for the result"
                 )
-            reveal = _StampedReveal(entry.message)
-            store_reveal = partial(self._copy_reveal, reveal, entry, is_cached=True)
+            reveal = _StampedReveal(entry.message, RevealCopies(is_cached=True))
+            store_reveal = partial(self._copy_reveal, reveal, entry)
             self._start_decision(reveal, entry.arrival_ms, precheck, store_reveal)
         elif self._stamped[key].message.body == entry.message.body:
             self._lower_stamp(key, entry.arrival_ms)
@@ -336,47 +336,50 @@ class RevealReceiver:
             if await self._check_reveal(upload.message):
                 return None
         describer = upload.start_description(await context.wait_for_seeds(round_number))
-        with self._replicator.backlog.track_operation(reveal.copies, reveal.read_lag_s):
-            location = self._replicator.get_update_location(round_number)
-            blob = await store.add_file(upload.file, location)
+        with self._copier.backlog.track_operation(reveal.copies, reveal.read_lag_s):
+            blob = upload.file.get_blob()
+            if blob.size <= MAX_BATCHED_SIZE and (data := upload.file.get_unwritten_bytes()):
+                describer.add_chunks(0, [data])
+                reveal.copies.data = data  # its batch writes it
+            else:
+                await store.add_file(upload.file, self._copier.get_update_location(round_number))
             description = await describer.finish_description(self._previews)
             reveal.timer.finish_stage("file")
             entry = RevealEntry(upload.message, arrival_ms, (), *description)
             self._previews.record_source(entry)
             copied_entry = await self._copy_reveal(reveal, entry)
-        if copied_entry and len(copied_entry.holders) == 1:  # else a replica has hashed the file
+        # A replica would have hashed what the disk returns.
+        if copied_entry and len(copied_entry.holders) == 1 and reveal.copies.data is None:
             stored = await store.disk.run_computation(partial(compute_blob_ref, upload.file.path))
             if stored != blob:
                 store.add_suspect(blob.digest)
                 raise RefusedError(ErrorCode.UNAVAILABLE, "the node's disk corrupted the upload")
         return copied_entry
 
-    async def _copy_reveal(
-        self, reveal: _StampedReveal, entry: RevealEntry, is_cached: bool = False
-    ) -> RevealEntry | None:
+    async def _copy_reveal(self, reveal: _StampedReveal, entry: RevealEntry) -> RevealEntry | None:
         """Return `entry` with its holders, or None once it is logged elsewhere or sealed."""
-        context, body = self._context, entry.message.body
-        blob, location = (
-            BlobRef(body.digest, body.size),
-            self._replicator.get_update_location(body.round_number),
-        )
-        if is_cached and (stored := context.store.get_location(body.digest)):
+        store, body, copies = self._context.store, entry.message.body, reveal.copies
+        location = self._copier.get_update_location(body.round_number)
+        if copies.is_cached and (stored := store.get_location(body.digest)):
             location = replace(location, copyset=stored.copyset)  # that of the receiver
-        reveal.copies.set_trailer(CopiedReveal(entry, context.name))
+        check_receipt = partial(self._check_reveal, entry.message)
         try:
             async with asyncio.timeout(None) as reveal.copy_scope:
-                while not blob.holders:
+                while True:
                     try:
-                        blob = await self._replicator.store_copies(
-                            blob, location, is_cached=is_cached, reveal=reveal.copies
+                        holders = await self._copier.store_reveal(
+                            copies, entry, location, check_receipt
                         )
+                        break
                     except RefusedError as error:
-                        if context.store.get_path(blob.digest) is None:
+                        if not error.code.is_retryable or not (
+                            copies.data or store.get_path(body.digest)
+                        ):
                             raise
                         reveal.next_copy_error.set_result(error)  # its senders try another node
                         reveal.next_copy_error = asyncio.Future()
                         await asyncio.sleep(CHECK_INTERVAL_S)
-                        if await self._check_reveal(entry.message):
+                        if await check_receipt():
                             return None
         except TimeoutError:
             return None
@@ -385,8 +388,8 @@ class RevealReceiver:
             reveal.copies.cancel_early_copies()
         reveal.timer.finish_stage("queue", reveal.copies.latest_start_s)
         reveal.timer.finish_stage("copies")
-        preview = entry.preview and replace(entry.preview, holders=blob.holders)
-        return replace(entry, holders=blob.holders, preview=preview)
+        preview = entry.preview and replace(entry.preview, holders=holders)
+        return replace(entry, holders=holders, preview=preview) if holders else None
 
     async def drop_sealed_uploads(self) -> None:
         """Drop the uploads, stamps and copies of each round that is sealed, until cancelled."""
@@ -434,14 +437,14 @@ class RevealReceiver:
             remaining_ms,
             self._heartbeats.planner.worker_contact_ms,
             self._heartbeats.planner.allowances.has_allowance(key),
-            self._backlog_ms if reveal and reveal.copies in self._replicator.backlog else 0,
+            self._backlog_ms if reveal and reveal.copies in self._copier.backlog else 0,
         )
 
     @property
     def _backlog_ms(self) -> int:
         """For how much longer than normal, and than at the peers, reveals wait for a first copy."""
-        replicator = self._replicator
-        return max(0, int(1000 * (replicator.backlog.excess_s - replicator.normal_backlog_s)))
+        copier = self._copier
+        return max(0, int(1000 * (copier.backlog.excess_s - copier.normal_backlog_s)))
 
     def _lower_stamp(self, key: RevealKey, arrival_ms: int) -> None:
         if key in self._arrivals_ms:  # else the round is sealed

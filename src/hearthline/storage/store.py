@@ -10,7 +10,7 @@ import contextlib
 import functools
 import re
 import shutil
-from collections import defaultdict
+from collections import OrderedDict, defaultdict
 from collections.abc import Callable
 from enum import IntEnum
 from pathlib import Path
@@ -29,12 +29,14 @@ from hearthline.storage.blob_files import (
     link_file,
     replace_file,
     scan_directory,
+    write_synced_files,
 )
 from hearthline.storage.disk import Disk, PartialFile
 
 BLOBS_DIRECTORY = "blobs-v1"
 
 _CONCURRENT_VERIFICATIONS = 4  # that readers cause; they share their threads with fsync
+_CACHE_SIZE = 2**26
 _LOCATION_PATTERN = re.compile("(sum|relayed|update|candidate|permanent)-([0-9]+)-?(.*)")
 
 Copyset = Annotated[str, msgspec.Meta(pattern=r"^[A-Za-z0-9_.@,-]{0,220}\Z")]  # joined by commas
@@ -74,6 +76,22 @@ class _File(msgspec.Struct, eq=False, gc=False):
     public_ctime_ns: int | None = None  # set for a file of the public directory
 
 
+class MemoryCache:
+    """The latest blobs, up to a total of `max_size` bytes."""
+
+    def __init__(self, max_size: int) -> None:
+        self._blobs: OrderedDict[Digest, bytes] = OrderedDict()  # oldest first
+        self._free_size = max_size
+        self.get_blob = self._blobs.get
+
+    def add_blob(self, digest: Digest, data: bytes) -> None:
+        """Keep `data` until newer blobs displace it."""
+        self._free_size += len(self._blobs.pop(digest, b"")) - len(data)
+        self._blobs[digest] = data
+        while self._free_size < 0:
+            self._free_size += len(self._blobs.popitem(last=False)[1])
+
+
 class BlobStore:
     """The blobs in `directory`, and the read-only files in `public_directory`."""
 
@@ -92,6 +110,7 @@ class BlobStore:
         self._files: dict[Digest, _File] = {}
         self._files_by_location: dict[Location, dict[Digest, _File]] = defaultdict(dict)
         self._unverified_files: set[_File] = set()  # including unreadable ones
+        self._cache = MemoryCache(_CACHE_SIZE)  # of small updates, which are read right away
         self._corrupt_files: set[_File] = set()
         self._synced_locations: set[Location] = set()
         self._suspects: dict[Digest, None] = {}
@@ -153,6 +172,11 @@ class BlobStore:
         """Return the file of `digest`, or None if it is absent."""
         return self._get_file_path(file) if (file := self._find_file(digest)) else None
 
+    def get_cached_bytes(self, digest: Digest) -> bytes | None:
+        """Return the content of `digest` if it is stored, and also in memory."""
+        data = self._cache.get_blob(digest)
+        return data if data and self._find_file(digest) else None
+
     def has_durable_copy(self, digest: Digest, location: Location) -> bool:
         """Return whether `digest` awaits no fsync, and stays for at least as long as `location`."""
         file = self._find_file(digest)
@@ -204,6 +228,36 @@ class BlobStore:
                 _File(blob.digest, blob.size, location, FileState.INTACT, previous is None)
             )
         return blob
+
+    async def add_synced_blobs(self, blobs: dict[Digest, bytes], location: Location) -> None:
+        """Store and fsync the small, verified `blobs`. The new ones share one job of a thread."""
+
+        def write_files() -> None:
+            write_synced_files(
+                new_blobs, self._get_directory(location), self.disk.partial_directory
+            )
+            self._sync_location(location)
+
+        async def add_new_blobs() -> None:
+            async with contextlib.AsyncExitStack() as stack:
+                for digest in sorted(blobs):
+                    await stack.enter_async_context(self._get_lock(digest))
+                new_blobs.update(item for item in blobs.items() if item[0] not in self._files)
+                await self.disk.run_sync(write_files)
+                for digest, data in new_blobs.items():
+                    self._index_file(_File(digest, len(data), location, FileState.INTACT))
+                    self._cache.add_blob(digest, data)
+
+        self.disk.check_writable(sum(map(len, blobs.values())))
+        new_blobs: dict[Digest, bytes] = {}
+        task = asyncio.create_task(add_new_blobs())  # it holds the locks while its thread writes
+        task.add_done_callback(lambda _: task.cancelled() or task.exception())
+        await asyncio.shield(task)
+        for digest in blobs.keys() - new_blobs.keys():
+            with self.disk.create_partial_file(len(blobs[digest])) as file:
+                file.append(blobs[digest])
+                await self.add_file(file, location)
+            await self.sync_blob(digest)
 
     async def retain_blob(self, digest: Digest, location: Location) -> bool:
         """Keep an intact copy of `digest` as long as `location`; return False if there is none."""

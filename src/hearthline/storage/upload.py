@@ -15,7 +15,7 @@ from hearthline.storage.context import NodeContext, RoundSeeds
 from hearthline.storage.description import UpdateDescriber, find_update_layout
 from hearthline.storage.ingress import Chunk
 from hearthline.storage.orphans import RevealKey, get_reveal_key
-from hearthline.storage.replication import RevealCopies
+from hearthline.storage.reveal_copies import RevealCopies
 
 Precheck = asyncio.Task[Signed[Receipt] | None]  # the check of a reveal, beside its upload
 

@@ -15,8 +15,9 @@ from hearthline.protocol.placement import MIN_RELAY_FAN_OUT
 from hearthline.protocol.records import Phase
 from hearthline.storage.bodies import read_chunks
 from hearthline.storage.context import NodeContext
+from hearthline.storage.copy_queues import MAX_CONCURRENT_COPIES
 from hearthline.storage.reads import BlobSender
-from hearthline.storage.replication import MAX_CONCURRENT_COPIES, Replicator
+from hearthline.storage.replication import Replicator
 
 _ZEROS = memoryview(bytes(CHUNK_SIZE))
 
