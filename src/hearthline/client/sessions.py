@@ -12,6 +12,7 @@ import aiohttp
 import msgspec
 from yarl import URL
 
+from hearthline.client.connector import PersistentConnector, PersistentResponse
 from hearthline.pool.config import is_loopback_url
 from hearthline.pool.tls import create_client_context
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
@@ -39,7 +40,7 @@ def create_session(ca_file: str | Path | None = None) -> aiohttp.ClientSession:
     """
     context = create_client_context(ca_file) if ca_file else True
     return aiohttp.ClientSession(
-        connector=aiohttp.TCPConnector(
+        connector=PersistentConnector(
             limit=0,
             ssl=context,
             socket_factory=_create_socket,
@@ -48,6 +49,7 @@ def create_session(ca_file: str | Path | None = None) -> aiohttp.ClientSession:
         headers={"Accept-Encoding": "identity"},  # compression hides sizes, and breaks ranges
         cookie_jar=aiohttp.DummyCookieJar(),
         request_class=_create_request_class(urllib.request.getproxies()),
+        response_class=PersistentResponse,
     )
 
 

@@ -15,6 +15,7 @@ import aiohttp
 import msgspec
 import numpy as np
 
+from hearthline.client.connector import keep_connections
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import NodeHealth, NodeRequest
 from hearthline.client.retries import SYSTEM_RANDOM
@@ -177,7 +178,8 @@ class StorageTransport:
         elif self.peer_token is not None:
             credentials[NODE_HEADER] = name
         headers = credentials | (headers or {})
-        return await self._session.request(method, url + path, headers=headers, **options)
+        with keep_connections():
+            return await self._session.request(method, url + path, headers=headers, **options)
 
     async def _probe_route(self, name: str, relay_url: str | None) -> None:
         async with await self._start_request(
