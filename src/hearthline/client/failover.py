@@ -42,6 +42,7 @@ _TOKENS_PER_SUCCESS = 0.1
 _RECENT_SUCCESS_COUNT = 16
 _DOWN_TIMEOUT_S = DEFAULT_PARAMETERS.storage_timeout_ms / 1000
 _MAX_STALLED_PER_SITE = 2  # with more, the whole site is probably unreachable
+_MAX_FAST_HEDGE_COUNT = 2  # each further stalled request doubles the stall timeout
 _STALL_FACTOR = 4  # times the wait for other nodes; without any, times the stall timeout
 
 _logger = logging.getLogger(__name__)
@@ -255,12 +256,14 @@ class FailoverOperation(Generic[ResultT]):
         """Mark or abandon stalled attempts, and return the time of the next check."""
         now_s, wake_s, policy = time.monotonic(), math.inf, self._policy
         self._cancel_useless_hedges(now_s)
+        stalled_count = len(self._running) - self._count_active_attempts()
+        backoff_factor = 2 ** max(0, stalled_count - _MAX_FAST_HEDGE_COUNT)
         for task, attempt in list(self._running.items()):
             if (idle_s := now_s - attempt.last_progress_s) >= policy.abandon_timeout_s:
                 cancel_task(task)
                 self._record_failure(self._running.pop(task), f"no progress for {idle_s:.0f} s")
                 continue
-            timeout_s = policy.stall_timeout_s
+            timeout_s = policy.stall_timeout_s * backoff_factor
             attempt.is_stalled = attempt.is_stalled or self._health.confirm_stall(
                 attempt, timeout_s, policy.is_urgent
             )

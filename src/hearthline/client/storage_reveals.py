@@ -36,15 +36,18 @@ from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.timing import ABANDON_TIMEOUT_S
 
+REPORTS_CONTENT_TYPE = "application/x-ndjson"
+
 _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
 _MAX_INTERVAL_FACTOR = 5
 _COMPARISON_INTERVAL_FACTOR = 2  # two transfers may share the uplink, which costs half of that time
 _SEARCH_POLICY = FailoverPolicy(  # a further node is probed after four stall timeouts
     stall_timeout_s=MIN_PROBE_INTERVAL_S / 16,
-    abandon_timeout_s=_MAX_INTERVAL_FACTOR * MIN_PROBE_INTERVAL_S,
     retry_timeout_s=math.inf,
     is_urgent=True,
 )
+_REPORT_INTERVAL_SHARE = 0.5  # of the least probe interval
+_MAX_FAST_ROTATION_COUNT = 4
 _MAX_REDIRECT_COUNT = 4
 _MAX_CORRUPTION_COUNT = 2
 _MAX_TRACE_LENGTH = 16
@@ -62,6 +65,18 @@ class UploadState(msgspec.Struct, frozen=True):
     worker_contact_ms: int = 0  # for peers: the latest pool time with a worker and without the log
     has_allowance: bool = False  # a fault of most storage hosts lets it end past the deadline
     backlog_ms: int = 0  # beyond that of the node's peers, while none of them has this reveal
+    is_copied: bool = False  # its replicas can log it if the node fails
+
+
+class UploadReport(msgspec.Struct, omit_defaults=True):
+    """One line of a response of `REPORTS_CONTENT_TYPE`. The last has `receipt` or `refusal`."""
+
+    state: UploadState | None = None
+    age_ms: int = 0  # since the node began to serve the request
+    next_report_ms: int = 0
+    receipt: Signed[Receipt] | None = None
+    refusal: Refusal | None = None
+    stages_ms: dict[str, int] = {}  # instead of the header `Server-Timing`
 
 
 @dataclass
@@ -77,6 +92,8 @@ class _Transfer:
     lacks_log: bool = False  # at the last probe, unlike the next node
     allowance_s: float = -math.inf  # when the node last confirmed `UploadState.has_allowance`
     body: AbortableBody | None = None  # of the pending request
+    reported_state: UploadState | None = None  # the latest in the response to that request
+    next_report_s: float = -math.inf  # when the next is due
 
 
 class RevealUpload:
@@ -114,7 +131,7 @@ class RevealUpload:
         self._transfers: dict[asyncio.Task[Signed[Receipt]], _Transfer] = {}
         self._timely_transfers = deque[_Transfer](maxlen=_MAX_TRACE_LENGTH)  # they may have a stamp
         self._transfer_count = self._corruption_count = 0
-        self._connection_error_count = self._duplicate_count = 0
+        self._connection_error_count = self._duplicate_count = self._disconnected_count = 0
         self._probe_latency_s = 0.0
         self._comparisons: set[str | None] = set()  # their causes: a node without the log, or None
 
@@ -233,7 +250,9 @@ class RevealUpload:
             else:  # a slow node fails a probe like a dead one, so two stay: the newer at a tie
                 tasks = sorted(tasks, key=lambda task: self._transfers[task].sent_size)[:-2]
             for task in tasks:
-                if not self._is_irreplaceable(self._transfers[task]):
+                transfer = self._transfers[task]
+                is_only_waiting = transfer.is_complete and transfer.reported_state is not None
+                if not (is_only_waiting or self._is_irreplaceable(transfer)):
                     cancel_task(task)
                     body = self._transfers.pop(task).body
                     if body and end_s < math.inf and not best.is_complete:  # it needs the uplink
@@ -269,7 +288,7 @@ class RevealUpload:
 
     async def _estimate_end_s(self, transfer: _Transfer) -> float:
         """Return when the node will have the last byte, or infinity if it cannot be relied on."""
-        state = await self._probe_node(transfer.name)
+        state = await self._get_transfer_state(transfer)
         transfer.is_silent = state is None
         transfer.is_complete = bool(
             state and state.is_connected and state.offset == len(self._data)
@@ -297,7 +316,8 @@ class RevealUpload:
         # Until the receipt, the node may have the only copy.
         is_overdue = transfer.start_s <= self._send_by_s <= now_s < self._deadline_s
         is_overdue |= state.backlog_ms > MAX_BACKLOG_MS and now_s >= self._send_by_s
-        if state.offset < len(self._data) or (is_overdue and state.is_connected):
+        is_overdue &= state.is_connected and not state.is_copied
+        if state.offset < len(self._data) or is_overdue:
             return math.inf
         return transfer.start_s
 
@@ -306,7 +326,9 @@ class RevealUpload:
         state = await self._probe_node(self._names[0])
         if state is not None and state.is_connected:
             return True
-        self._names.rotate(-1)
+        self._disconnected_count = count = self._disconnected_count + 1
+        if count <= _MAX_FAST_ROTATION_COUNT or count.bit_count() == 1:  # each costs a handshake
+            self._names.rotate(-1)
         return False
 
     def _get_probe_interval_s(self) -> float:
@@ -318,6 +340,40 @@ class RevealUpload:
         factor = min(factor, _MAX_INTERVAL_FACTOR)
         factor *= compute_timeout_scale(self._deadline_s - self._send_by_s)
         return MIN_PROBE_INTERVAL_S * factor + 2 * self._probe_latency_s
+
+    async def _get_transfer_state(self, transfer: _Transfer) -> UploadState | None:
+        """Return the node's latest report or its answer to a probe, or None if it is silent.
+
+        A node without the log is probed too: requests prove to it that workers still reach it.
+        """
+        state, interval_s = transfer.reported_state, self._get_probe_interval_s()
+        if state is None or not state.is_connected:
+            state = await self._probe_node(transfer.name)
+            is_recent = time.monotonic() < transfer.next_report_s + interval_s
+            return state or (transfer.reported_state if is_recent else None)
+        timeout_s = (2 - _REPORT_INTERVAL_SHARE) * interval_s
+        while transfer.body and time.monotonic() > transfer.next_report_s + interval_s / 4:
+            await asyncio.sleep(interval_s / 16)  # a blocked process first reads its sockets
+            if time.monotonic() > transfer.next_report_s + timeout_s:
+                self._record_event(transfer.name, "stopped reporting")
+                return None
+        return transfer.reported_state or state
+
+    def _record_report(self, transfer: _Transfer, report: UploadReport, start_s: float) -> None:
+        """Adopt the state in `report`, which answers a request that began at `start_s`."""
+        if transfer.reported_state is None:
+            self._record_event(transfer.name, "is busy")
+        transfer.reported_state = report.state
+        transfer.next_report_s = time.monotonic() + report.next_report_ms / 1000
+        if report.state is not None:
+            self._follow_deadline(report.state, start_s + report.age_ms / 1000)
+
+    def _follow_deadline(self, state: UploadState, state_s: float) -> None:
+        """Adopt an extension of the deadline. The node had `state` no earlier than `state_s`."""
+        extension_s = state_s + state.remaining_ms / 1000 - self._deadline_s
+        if state.remaining_ms and extension_s > MIN_PROBE_INTERVAL_S:  # less may be a clock's error
+            self._send_by_s += extension_s
+            self._deadline_s += extension_s
 
     async def _fetch_state(self, name: str) -> UploadState:
         path = f"/v1/reveals/{self._message.body.round_number}/{self._message.key}"
@@ -334,10 +390,7 @@ class RevealUpload:
             return None
         self._record_event(name, f"has {state.offset} bytes")
         self._probe_latency_s = time.monotonic() - start_s
-        extension_s = start_s + state.remaining_ms / 1000 - self._deadline_s
-        if state.remaining_ms and extension_s > MIN_PROBE_INTERVAL_S:  # less may be a clock's error
-            self._send_by_s += extension_s
-            self._deadline_s += extension_s
+        self._follow_deadline(state, start_s)
         return state
 
     async def _send_data(self, transfer: _Transfer, query: str) -> Signed[Receipt]:
@@ -376,6 +429,22 @@ class RevealUpload:
                 self.stages_ms = {stage: int(duration_ms) for stage, duration_ms in stages}
             return response
 
+        async def read_body(response: aiohttp.ClientResponse) -> bytes:
+            if response.content_type != REPORTS_CONTENT_TYPE:
+                return await response.read()
+            while line := await response.content.readline():
+                report = msgspec.json.decode(line, type=UploadReport)
+                if report.state is None:
+                    self.stages_ms = report.stages_ms
+                    await response.read()  # the connection is reusable only after the last chunk
+                    if report.refusal is not None:
+                        raise RefusedError.from_refusal(report.refusal)
+                    return msgspec.json.encode(report.receipt)
+                self._record_report(transfer, report, start_s)
+            raise aiohttp.ClientPayloadError("the reports end without a receipt or a refusal")
+
+        start_s, scale = time.monotonic(), compute_timeout_scale(self._deadline_s - self._send_by_s)
+        report_ms = round(1000 * _REPORT_INTERVAL_SHARE * scale * MIN_PROBE_INTERVAL_S)
         headers = {
             "Content-Length": str(len(self._data) - offset),
             MESSAGE_HEADER: msgspec.json.encode(self._message).decode(),
@@ -385,11 +454,12 @@ class RevealUpload:
             return await self._transport.send_request(
                 transfer.name,
                 "PUT",
-                f"/v1/reveals?{query}",
+                f"/v1/reveals?report_ms={report_ms}&{query}",
                 Signed[Receipt],
+                read_body=read_body,
                 headers=headers,
                 data=transfer.body,
                 middlewares=(record_server_timing,),
             )
         finally:
-            transfer.body = None
+            transfer.body = transfer.reported_state = None

@@ -5,7 +5,7 @@ import contextlib
 import os
 import re
 import sys
-from collections.abc import AsyncGenerator, AsyncIterator, Iterable
+from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
 from http import HTTPStatus
 from pathlib import Path
@@ -33,6 +33,7 @@ from hearthline.protocol.records import Status
 from hearthline.timing import RESEND_TIMEOUT_S
 
 ResultT = TypeVar("ResultT")
+BodyReader = Callable[[aiohttp.ClientResponse], Awaitable[bytes]]
 
 MESSAGE_HEADER = "Hearthline-Message"
 NODE_HEADER = "Hearthline-Node"  # the node for which a request with the peer token is meant
@@ -112,11 +113,17 @@ class StorageTransport:
         return self.upload_limiter.pace_buffer(data) if self.upload_limiter else split_buffer(data)
 
     async def send_request(
-        self, name: str, method: str, path: str, result_type: type[ResultT], **options: Any
+        self,
+        name: str,
+        method: str,
+        path: str,
+        result_type: type[ResultT],
+        read_body: BodyReader = aiohttp.ClientResponse.read,
+        **options: Any,
     ) -> ResultT:
         """Send one request to the node `name` and decode its response."""
         async with self.open_response(name, method, path, **options) as response:
-            return _decode_body(await response.read(), result_type, response.status)
+            return _decode_body(await read_body(response), result_type, response.status)
 
     @contextlib.asynccontextmanager
     async def open_response(

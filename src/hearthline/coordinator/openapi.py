@@ -84,6 +84,13 @@ _STORAGE_OPERATIONS = (
             "may_redirect": Annotated[
                 bool, Meta(description="Lets a busy node answer `overloaded`.")
             ],
+            "report_ms": Annotated[
+                Count,
+                msgspec.Meta(
+                    description="If the receipt takes longer, the response is application/x-ndjson"
+                    " with a line `{state}` per interval, and last `{receipt}` or `{refusal}`."
+                ),
+            ],
             "max_backlog_ms": Annotated[
                 Count, Meta(description="Asks for `overloaded` if earlier copies take longer.")
             ],

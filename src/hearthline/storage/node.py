@@ -5,6 +5,7 @@ import contextlib
 import functools
 import logging
 from collections.abc import Callable
+from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -39,7 +40,7 @@ from hearthline.protocol.committees.messages import SumClaim
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.messages import Reveal
+from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.service.application import ADMISSION_QUEUES
 from hearthline.service.relay import LongPollQuery
 from hearthline.storage import timing
@@ -63,6 +64,7 @@ from hearthline.storage.means import MeanSender
 from hearthline.storage.models import ModelBuilder
 from hearthline.storage.orphans import OrphanMonitor, RevealPath
 from hearthline.storage.probes import ProbeReceiver
+from hearthline.storage.progress import ProgressReporter
 from hearthline.storage.reachability import ReachabilityMonitor
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.relay import BlobRelay
@@ -291,15 +293,24 @@ class StorageServer:
             "pending_repair_count": self._repairer.count_pending_repairs(),
         }
 
-    async def _put_reveal(self, request: web.Request) -> web.Response:
+    async def _put_reveal(self, request: web.Request) -> web.StreamResponse:
         message = _read_header_message(request, Signed[Reveal])
         query = service.read_parameters(request, RevealQuery)
-        with convert_token_refusal():
-            receipt = await self._reveals.receive_reveal(request, message, query)
-        return service.encode_response(receipt)
+
+        async def receive_reveal() -> Signed[Receipt]:
+            with convert_token_refusal():
+                return await self._reveals.receive_reveal(request, message, query)
+
+        if query.report_ms is None:
+            return service.encode_response(await receive_reveal())
+        get_state = partial(self._reveals.get_upload_state, message.body.round_number, message.key)
+        reporter = ProgressReporter(request, get_state, query.report_ms / 1000)
+        return await reporter.send_result(receive_reveal())
 
     async def _get_upload_state(self, request: web.Request) -> web.Response:
         query = service.read_parameters(request, RevealPath)
+        if query.round_number:  # not the node's probe of its own URL
+            self._heartbeats.record_worker_contact(query.worker)
         state = self._reveals.get_upload_state(query.round_number, query.worker)
         return service.encode_response(state)
 

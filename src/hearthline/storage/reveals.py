@@ -60,6 +60,7 @@ class RevealQuery(msgspec.Struct, frozen=True):
     may_redirect: bool = False
     max_backlog_ms: Count | None = None
     previous_node: str = ""  # to which the worker has sent the same reveal, perhaps in time
+    report_ms: Count | None = None  # the interval of `ProgressReporter`
 
 
 @dataclass(eq=False)
@@ -423,8 +424,6 @@ class RevealReceiver:
     def get_upload_state(self, round_number: int, worker: PublicKey) -> UploadState:
         """Return how far the reveal of `worker` has come on this node."""
         key = (round_number, worker)
-        if round_number:  # not the node's probe of its own URL
-            self._heartbeats.record_worker_contact(worker)
         reveal, upload = self._stamped.get(key), self._incomplete.uploads.get(key)
         offset = reveal.message.body.size if reveal else upload.file.size if upload else 0
         remaining_ms = max(0, int(1000 * self._ingress.get_remaining_s()))
@@ -438,6 +437,7 @@ class RevealReceiver:
             self._heartbeats.planner.worker_contact_ms,
             self._heartbeats.planner.allowances.has_allowance(key),
             self._backlog_ms if reveal and reveal.copies in self._copier.backlog else 0,
+            reveal is not None and "copies" in reveal.timer.stages_ms,
         )
 
     @property
