@@ -23,7 +23,7 @@ async def table(monkeypatch):
 
     for name in ("CHECK_INTERVAL_S", "NODE_TIMEOUT_S", "RESEND_TIMEOUT_S", "STALL_TIMEOUT_S"):
         monkeypatch.setattr(routes, name, getattr(routes, name) / 20)
-    monkeypatch.setattr(routes, "_CONFIRMATION_GAP_S", 0.01)
+    monkeypatch.setattr(routes, "CONFIRMATION_GAP_S", 0.01)
     table = routes.RouteTable(NodeHealth(), send_probe, lambda name: ["a"])
     table.list_relay_urls, table.probe_urls = lambda: ["first", "second"], []
     with contextlib.closing(table), table.track_request("a", routes.RoutedRequest(lambda: None)):

@@ -112,7 +112,7 @@ async def test_stamp_crosses_a_cut_only_for_the_same_signed_reveal(tmp_path):
 
 async def test_coordinator_relays_only_for_staked_keys_and_tokens(tmp_path):
     async with run_cluster(tmp_path, 1) as cluster:
-        url = cluster.processes.urls[0] + "/v1/relays/{}/healthz/details"
+        url = cluster.processes.urls[0] + "/v1/relays/{}/reachable"
         token = build_authorization_headers(cluster.pool.get_storage_token("storage-0"))
         for name, headers, status in (
             ("storage-0", token, 200),

@@ -119,11 +119,10 @@ class PersistentConnector(aiohttp.TCPConnector):
             _current_handshake.set(handshake)
             return await create_connection(req, traces, timeout)
 
-        for handshake in self._handshakes[key]:
-            if handshake.expiry and not handshake.task.cancelling():
-                handshake.expiry.cancel()
-                handshake.expiry = None
-                break
+        items = (item for item in self._handshakes[key] if not item.task.cancelling())
+        if (handshake := next((item for item in items if item.expiry), None)) and handshake.expiry:
+            handshake.expiry.cancel()
+            handshake.expiry = None
         else:
             self._handshakes[key].append(handshake := _Handshake())
             handshake.task = asyncio.create_task(run_handshake(handshake))

@@ -10,6 +10,7 @@ from typing import NamedTuple, TypeVar
 
 import aiohttp
 
+from hearthline.client.connector import keep_connections
 from hearthline.client.failover import REQUEST_ERRORS, describe_error
 from hearthline.client.retries import SYSTEM_RANDOM, compute_backoff_s
 from hearthline.client.sessions import build_authorization_headers, create_session, read_response
@@ -118,6 +119,16 @@ class CoordinatorTransport:
                 f"no coordinator of {', '.join(sorted(self.urls))} answered within "
                 f"{self._timeout_s} s: {_describe_failures(request, failures)}",
             ) from None
+
+    async def send_pinned_request(self, url: str, path: str) -> bytes:
+        """GET `path` once from the coordinator at `url`, with the credentials of the streams."""
+        streams = self.streams
+        assert streams is not None
+        if streams.is_accepted:
+            return await streams.send_pinned_call(url, path)
+        with keep_connections():
+            async with self._get_session().get(url + path, headers=streams.headers) as response:
+                return await read_response(response)
 
     async def upload_file(self, url: str, path: Path) -> None:
         """PUT the content of `path` to `url`, once."""

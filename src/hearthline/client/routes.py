@@ -8,6 +8,7 @@ See journal/site-cuts.md.
 import asyncio
 import contextlib
 import logging
+import math
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
@@ -15,10 +16,16 @@ from dataclasses import dataclass, field
 
 from hearthline.client.failover import REQUEST_ERRORS, NodeHealth, cancel_task
 from hearthline.client.retries import SYSTEM_RANDOM
-from hearthline.timing import CHECK_INTERVAL_S, NODE_TIMEOUT_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
+from hearthline.timing import (
+    ABANDON_TIMEOUT_S,
+    CHECK_INTERVAL_S,
+    NODE_TIMEOUT_S,
+    RESEND_TIMEOUT_S,
+    STALL_TIMEOUT_S,
+)
 
 _CONFIRMATION_COUNT = 3  # of probes through a coordinator
-_CONFIRMATION_GAP_S = STALL_TIMEOUT_S / 2  # before each; the direct probe may need a handshake
+CONFIRMATION_GAP_S = STALL_TIMEOUT_S / 2  # before each; the direct probe may need a handshake
 
 _logger = logging.getLogger(__name__)
 
@@ -38,6 +45,7 @@ class RouteTable:
 
     `send_probe` takes a node and a coordinator's URL, or None for the direct route, and raises
     unless the node answers. `list_neighbors` returns the nodes of a node's site.
+    `is_waiting_for_tls` returns whether a node's kernel has accepted a direct connection.
     """
 
     def __init__(
@@ -45,12 +53,15 @@ class RouteTable:
         health: NodeHealth,
         send_probe: Callable[[str, str | None], Awaitable[None]],
         list_neighbors: Callable[[str], list[str]],
+        is_waiting_for_tls: Callable[[str], bool] = lambda name: False,
     ) -> None:
         self.list_relay_urls: Callable[[], list[str]] = list
         self.relay_urls: dict[str, str] = {}  # by node
         self._health = health
         self._send_probe = send_probe
         self._list_neighbors = list_neighbors
+        self._is_waiting_for_tls = is_waiting_for_tls
+        self._responses_s = defaultdict[str, float](lambda: -math.inf)  # the latest direct one
         self._requests: dict[str, set[RoutedRequest]] = defaultdict(set)
         self._response_counts: dict[str, int] = defaultdict(int)  # on the direct route
         self._checks: dict[str, asyncio.Task[None]] = {}
@@ -63,13 +74,19 @@ class RouteTable:
 
     @contextlib.contextmanager
     def track_request(self, name: str, request: RoutedRequest) -> Iterator[None]:
-        """Check the route to `name` if `request` stays unanswered while the block runs."""
+        """Check the route to `name` while `request` is unanswered and the node is silent."""
 
         def check_if_unanswered() -> None:
+            nonlocal timer
             if not request.is_answered:
-                self.start_check(name)
+                if (delay_s := self._responses_s[name] + STALL_TIMEOUT_S - time.monotonic()) <= 0:
+                    self.start_check(name)
+                timer = loop.call_later(
+                    delay_s if delay_s > 0 else STALL_TIMEOUT_S, check_if_unanswered
+                )
 
-        timer = asyncio.get_running_loop().call_later(STALL_TIMEOUT_S, check_if_unanswered)
+        loop = asyncio.get_running_loop()
+        timer: asyncio.TimerHandle = loop.call_later(STALL_TIMEOUT_S, check_if_unanswered)
         self._requests[name].add(request)
         try:
             yield
@@ -80,6 +97,7 @@ class RouteTable:
     def record_response(self, name: str) -> None:
         """Record that `name` has answered on the direct route."""
         self._response_counts[name] += 1
+        self._responses_s[name] = time.monotonic()
         self._set_route(name, None)
 
     def start_check(self, name: str) -> None:
@@ -94,7 +112,9 @@ class RouteTable:
 
     def _has_overdue_request(self, name: str) -> bool:
         start_s = time.monotonic() - STALL_TIMEOUT_S
-        return any(not item.is_answered and item.start_s < start_s for item in self._requests[name])
+        return self._responses_s[name] < start_s and any(
+            not item.is_answered and item.start_s < start_s for item in self._requests[name]
+        )
 
     async def _check_routes(self, name: str) -> None:
         """Run while the node is cut off, or a request waits for it."""
@@ -124,8 +144,16 @@ class RouteTable:
     async def _detect_cut(self, name: str) -> None:
         """Route `name` through a coordinator that reaches it, unless it answers directly first."""
         response_count, url, start_s = self._response_counts[name], None, time.monotonic()
+        end_s = start_s + ABANDON_TIMEOUT_S
         for index in range(_CONFIRMATION_COUNT):
-            await asyncio.sleep(start_s + _CONFIRMATION_GAP_S - time.monotonic())
+            await asyncio.sleep(start_s + CONFIRMATION_GAP_S - time.monotonic())
+            # A busy node serves the coordinator's open connection long before a new one.
+            while (
+                self._response_counts[name] == response_count
+                and time.monotonic() < end_s
+                and self._is_waiting_for_tls(name)
+            ):
+                await asyncio.sleep(CONFIRMATION_GAP_S)
             if self._response_counts[name] != response_count:
                 return
             start_s = time.monotonic()
@@ -133,7 +161,8 @@ class RouteTable:
                 return
             if index == 0 and self._response_counts[name] == response_count:
                 for neighbor in self._list_neighbors(name):  # a cut usually separates whole sites
-                    self.start_check(neighbor)
+                    if self._responses_s[neighbor] < start_s - STALL_TIMEOUT_S:
+                        self.start_check(neighbor)
         if self._response_counts[name] == response_count:
             self._set_route(name, url)
 

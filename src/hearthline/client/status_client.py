@@ -11,6 +11,7 @@ from hearthline.client.coordinator_transport import CoordinatorTransport, Reques
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
 from hearthline.client.timing import PUBLICATION_WAIT_MS, STREAM_WAIT_MS
 from hearthline.client.wire import (
+    REACHABILITY_PATH,
     Publication,
     PublicationResponse,
     create_decoder,
@@ -86,6 +87,11 @@ class StatusClient:
         if streams is None:
             return []
         return streams.list_available_urls() if streams.is_accepted else list(self.urls)
+
+    async def probe_storage_node(self, relay_url: str, name: str) -> bool:
+        """Return whether the coordinator at `relay_url` reaches the storage node `name`."""
+        path = REACHABILITY_PATH.format(name=name)
+        return await self._transport.send_pinned_request(relay_url, path) == b"true"
 
     def add_urls(self, urls: Iterable[str]) -> None:
         """Also use the coordinators at `urls`."""

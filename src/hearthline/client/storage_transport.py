@@ -15,7 +15,7 @@ import aiohttp
 import msgspec
 import numpy as np
 
-from hearthline.client.connector import keep_connections
+from hearthline.client.connector import PersistentConnector, keep_connections
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import NodeHealth, NodeRequest
 from hearthline.client.retries import SYSTEM_RANDOM
@@ -53,7 +53,9 @@ class StorageTransport:
         session: aiohttp.ClientSession | None,
     ) -> None:
         self.health = NodeHealth()
-        self.routes = RouteTable(self.health, self._probe_route, self._list_neighbors)
+        self.routes = RouteTable(
+            self.health, self._probe_route, self._list_neighbors, self._is_waiting_for_tls
+        )
         self.peer_token = peer_token
         self.site: str | None = None  # the nearest one, once it is known
         self.warm_names: set[str] = set()  # to which connections are past TCP's slow start
@@ -189,12 +191,20 @@ class StorageTransport:
             return await self._session.request(method, url + path, headers=headers, **options)
 
     async def _probe_route(self, name: str, relay_url: str | None) -> None:
-        async with await self._start_request(
-            name, relay_url, "GET", HEALTH_DETAILS_PATH
-        ) as response:
-            if relay_url is None:
+        if relay_url is None:
+            async with await self._start_request(
+                name, None, "GET", HEALTH_DETAILS_PATH
+            ) as response:
                 self.routes.record_response(name)
-            await read_response(response)
+                await read_response(response)
+        elif not (
+            self._coordinator and await self._coordinator.probe_storage_node(relay_url, name)
+        ):
+            raise RefusedError(ErrorCode.UNAVAILABLE, f"{relay_url} does not reach {name}")
+
+    def _is_waiting_for_tls(self, name: str) -> bool:
+        connector, url = self._session and self._session.connector, self.urls.get(name, "")
+        return isinstance(connector, PersistentConnector) and connector.is_waiting_for_tls(url)
 
     def _list_neighbors(self, name: str) -> list[str]:
         sites = self.placement.sites

@@ -162,7 +162,7 @@ class StreamGroup:
         self._active = _Stream(())
         self._call_ids = itertools.count()
         self._futures: dict[int, asyncio.Future[Reply]] = {}
-        self._waits_s: dict[int, float] = {}  # of the calls in `_futures`
+        self._waits_s: dict[int, float] = {}  # of the calls in `_futures` that are not pinned
         self._hedge_times_s: dict[Call, float] = {}  # of the urgent ones among them
         self._tasks = [asyncio.create_task(self._monitor_streams())]
 
@@ -203,15 +203,27 @@ class StreamGroup:
         if (stream := self._active).failure is not None:
             raise RefusedError(ErrorCode.UNAVAILABLE, stream.failure)
         call = Call(next(self._call_ids), path, body, signature)
-        self._futures[call.id] = asyncio.get_running_loop().create_future()
         self._waits_s[call.id] = wait_s
         if is_urgent:
             self._hedge_times_s[call] = time.monotonic() + URGENT_CALL_TIMEOUT_S
+        return await self._wait_for_reply(stream, call, wait_s)
+
+    async def send_pinned_call(self, url: str, path: str) -> bytes:
+        """GET `path` from one of `list_available_urls`, and never from another coordinator."""
+        for stream in self._streams.values():
+            if stream.failure is None and stream.urls[0].rstrip("/") == url:
+                call = Call(next(self._call_ids), path, None, "")
+                return await self._wait_for_reply(stream, call, math.inf)
+        raise RefusedError(ErrorCode.UNAVAILABLE, f"the stream to {url} is not available")
+
+    async def _wait_for_reply(self, stream: _Stream, call: Call, wait_s: float) -> bytes:
+        self._futures[call.id] = asyncio.get_running_loop().create_future()
         stream.send_call(call, wait_s)
         try:
             reply = await self._futures[call.id]
         finally:
-            del self._futures[call.id], self._waits_s[call.id]
+            del self._futures[call.id]
+            self._waits_s.pop(call.id, None)
             self._hedge_times_s.pop(call, None)
         if reply.refusal is not None:
             raise RefusedError.from_refusal(reply.refusal)
@@ -274,7 +286,7 @@ class StreamGroup:
     def _repeat_calls(self, calls: Iterable[Call]) -> None:
         """Send `calls` on the active stream too. The first reply counts."""
         for call in calls:
-            if call.id in self._futures:
+            if call.id in self._waits_s:
                 self._active.send_call(call, self._waits_s[call.id])
 
     async def _maintain_stream(self, stream: _Stream) -> None:

@@ -24,6 +24,7 @@ CREDENTIAL_HEADER = "Hearthline-Credential"  # a `Signed[FeedRequest]`, which op
 ARCHIVED_PATH = "/internal/v1/archived"
 LOST_LOG_MESSAGE = "the coordinators have lost their log"  # in a refusal and in an alert
 STREAM_PATH = "/v1/stream"
+REACHABILITY_PATH = "/v1/relays/{name}/reachable"
 RELAY_PATH = "/v1/relays/{name}"  # precedes the path of a read from the storage node `name`
 STAMP_PATH = "/v1/stamps/{round_number}/{worker}/{digest}"
 FRAME_SIZE = 2**16  # a `CallFrame` ends with the call that reaches this size

@@ -58,6 +58,7 @@ class Coordinator:
         self.poll_expiries_s: dict[PublicKey, float] = {}  # of staked keys without a stream
         self.heartbeats = HeartbeatTable()
         self.response_cache = TaskCache[Raw](capacity=16)
+        self.relay_probe_cache = TaskCache[bool](capacity=1024)
         self.settlement_cache = TaskCache[bytes](capacity=4)
         self.admission_queues = {
             "validator": AdmissionQueue(requests_per_iteration=16),

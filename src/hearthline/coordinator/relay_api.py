@@ -1,5 +1,7 @@
 """Forwards reads to a storage node, for validators and storage nodes that are cut off from it."""
 
+import asyncio
+import time
 from collections import Counter
 from contextlib import suppress
 
@@ -7,9 +9,11 @@ import aiohttp
 import msgspec
 from aiohttp import hdrs, web
 
+from hearthline.client.connector import keep_connections
+from hearthline.client.routes import CONFIRMATION_GAP_S
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest
 from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
-from hearthline.client.wire import RELAY_PATH, STAMP_PATH
+from hearthline.client.wire import REACHABILITY_PATH, RELAY_PATH, STAMP_PATH
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.streams import authenticate_validator
@@ -24,6 +28,7 @@ MAX_RELAYS = 2048
 MAX_SHARED_RELAYS = 256  # beyond these, each client gets only `RESERVED_RELAYS_PER_CLIENT`
 RESERVED_RELAYS_PER_CLIENT = 4
 
+_PROBE_PERIOD_S = 0.8 * CONFIRMATION_GAP_S  # in which all callers share one probe of a node
 _FORWARDED_HEADERS = (hdrs.CONTENT_TYPE, hdrs.CONTENT_LENGTH, hdrs.CONTENT_RANGE)
 _TIMEOUT = aiohttp.ClientTimeout(sock_connect=RESEND_TIMEOUT_S, sock_read=ABANDON_TIMEOUT_S)
 
@@ -43,14 +48,32 @@ class _StampQuery(_NodeQuery):
     digest: Digest
 
 
-@ENDPOINTS.add_endpoint("GET", RELAY_PATH + HEALTH_DETAILS_PATH, bytes, caller="validator")
-async def relay_health(
-    coordinator: Coordinator, parameters: _NodeQuery, request: web.Request, principal: str | None
-) -> web.StreamResponse:
-    """Probe a storage node through this coordinator. Needs the credentials of a stream."""
-    return await _forward_request(
-        coordinator, request, principal, parameters.name, HEALTH_DETAILS_PATH
-    )
+@ENDPOINTS.add_endpoint("GET", REACHABILITY_PATH, bool, caller="validator")
+async def probe_storage_node(
+    coordinator: Coordinator,
+    parameters: _NodeQuery,
+    request: web.Request,
+    principal: str | None,
+    is_streamed: bool,
+) -> bool:
+    """Return whether this coordinator reaches a storage node. Needs the credentials of a stream."""
+    if principal is None and not is_streamed:
+        authenticate_validator(coordinator, request)
+    url = _get_node_url(coordinator, parameters.name) + HEALTH_DETAILS_PATH
+
+    async def send_probe() -> bool:
+        session, headers = coordinator.peers.session, {hdrs.VIA: f"1.1 {coordinator.name}"}
+        with suppress(aiohttp.ClientError, OSError), keep_connections():
+            async with (
+                asyncio.timeout(RESEND_TIMEOUT_S),
+                session.get(url, headers=headers) as reply,
+            ):
+                await reply.read()
+                return reply.ok
+        return False
+
+    key = (url, time.monotonic() // _PROBE_PERIOD_S)
+    return await coordinator.relay_probe_cache.get_value(key, send_probe)
 
 
 @ENDPOINTS.add_endpoint("GET", RELAY_PATH + "/v1/blobs/{digest}", bytes, caller="validator")
@@ -98,6 +121,13 @@ def has_relay_slot(counts: Counter[str], client: str) -> bool:
     return counts[client] < limit and total < MAX_RELAYS
 
 
+def _get_node_url(coordinator: Coordinator, name: str) -> str:
+    for node in coordinator.replica.machine.pool.storage_nodes:
+        if node.name == name:
+            return node.url.rstrip("/")
+    raise RefusedError(ErrorCode.NOT_FOUND, f"the pool has no storage node {name[:100]!a}")
+
+
 async def _forward_request(
     coordinator: Coordinator,
     request: web.Request,
@@ -110,10 +140,7 @@ async def _forward_request(
     if request.headers.get(hdrs.UPGRADE):
         raise RefusedError(ErrorCode.MALFORMED, "a relay is only served over plain HTTP")
     client = authenticate_validator(coordinator, request) if principal is None else principal
-    urls = {node.name: node.url for node in coordinator.replica.machine.pool.storage_nodes}
-    if name not in urls:
-        raise RefusedError(ErrorCode.NOT_FOUND, f"the pool has no storage node {name[:100]!a}")
-    counts = coordinator.relay_counts
+    url, counts = _get_node_url(coordinator, name), coordinator.relay_counts
     if not has_relay_slot(counts, client):
         raise RefusedError(ErrorCode.OVERLOADED, f"{coordinator.name} relays too many reads")
     headers = {hdrs.VIA: f"1.1 {coordinator.name}"}
@@ -123,7 +150,7 @@ async def _forward_request(
     try:
         async with coordinator.peers.session.request(
             request.method,
-            urls[name].rstrip("/") + path,
+            url + path,
             data=body,
             headers=headers,
             timeout=_TIMEOUT,

@@ -5,7 +5,6 @@ import contextlib
 import functools
 import logging
 from collections.abc import Callable
-from functools import partial
 from pathlib import Path
 from typing import TypeVar
 
@@ -303,7 +302,9 @@ class StorageServer:
 
         if query.report_ms is None:
             return service.encode_response(await receive_reveal())
-        get_state = partial(self._reveals.get_upload_state, message.body.round_number, message.key)
+        get_state = functools.partial(
+            self._reveals.get_upload_state, message.body.round_number, message.key
+        )
         reporter = ProgressReporter(request, get_state, query.report_ms / 1000)
         return await reporter.send_result(receive_reveal())
 

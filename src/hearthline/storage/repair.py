@@ -8,6 +8,7 @@ import random
 import time
 from collections import defaultdict
 from collections.abc import Awaitable, Callable
+from typing import Any
 
 import aiohttp
 import msgspec
@@ -201,7 +202,11 @@ class Repairer:
         peers, body, retry_count = self._context.peers, msgspec.json.encode(notice), 0
         while name in peers.urls and self._context.is_member:
             headers = {"Connection": "close"} if len(peers.urls) > MAX_CONNECTED_NODE_COUNT else {}
-            options = {"data": body, "headers": headers, "timeout": _REQUEST_TIMEOUT}
+            options: dict[str, Any] = {
+                "data": body,
+                "headers": headers,
+                "timeout": _REQUEST_TIMEOUT,
+            }
             with contextlib.suppress(*REQUEST_ERRORS):
                 async with self._notice_slots:
                     await peers.send_request(
