@@ -35,6 +35,7 @@ MAX_FORWARDED_ITEMS_SIZE = 2**18
 
 # All workers reserve at once. Leaving a home that is only busy would add to every node's load.
 _QUEUE_DELAY_SHARE = 0.25
+_WAIT_PER_DELAY = 4  # a home that answers late gets fewer polls
 _EARLY_POLL_SCALE = 0.25  # of `PUBLICATION_WAIT_MS`
 
 _PublicationResponse = PublicationResponse[Signed[Publication] | None, WorkerResult | None]
@@ -206,6 +207,7 @@ class HomeClient(HomeTransport):
         is_commit = status.phase is Phase.COMMIT
         deadline_ms = status.commit_deadline_ms if is_commit else status.reveal_deadline_ms
         overtime_ms = round(timeout_scale * PUBLICATION_WAIT_MS)
+        overtime_ms += round(1000 * _WAIT_PER_DELAY * self.overload_delay_s)
         return min(max(0, deadline_ms - self.get_pool_time_ms()) + overtime_ms, MAX_WAIT_MS)
 
     async def _fetch_publication(

@@ -29,7 +29,13 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.placement import interleave_groups
 from hearthline.protocol.records import PoolInfo
-from hearthline.timing import ABANDON_TIMEOUT_S, NODE_TIMEOUT_S, REPORT_INTERVAL_S, RESEND_TIMEOUT_S
+from hearthline.timing import (
+    ABANDON_TIMEOUT_S,
+    NODE_TIMEOUT_S,
+    REPORT_INTERVAL_S,
+    RESEND_TIMEOUT_S,
+    STALL_TIMEOUT_S,
+)
 
 ResultT = TypeVar("ResultT")
 
@@ -87,6 +93,7 @@ class HomeTransport:
         self._session = session
         self._nodes = _shuffle_nodes(pool.storage_nodes)  # the home first
         self._nearest_node: StorageNode | None = None
+        self.overload_delay_s = 0.0  # a decaying maximum of the delay of responses to GET requests
 
     def list_nodes(self) -> list[StorageNode]:
         """Return the home and its successors, with those that the log has as slow or down last."""
@@ -140,7 +147,7 @@ class HomeTransport:
         while True:
             node = self.list_nodes()[0]
             factor = timeout_scale * 2 ** min(timeout_count, _MAX_DOUBLING_COUNT)
-            timeout_s = queue_delay_s + factor * NODE_TIMEOUT_S
+            timeout_s = queue_delay_s + factor * NODE_TIMEOUT_S + 2 * self.overload_delay_s
             wait_s = max(0.0, wait_end_s - time.monotonic())
             try:
                 request = self._fetch_body(node, path, body, wait_s, timeout_s, None, body_started)
@@ -327,7 +334,11 @@ class HomeTransport:
             timeout=aiohttp.ClientTimeout(connect=connect_timeout_s),
             read_bufsize=CHUNK_SIZE,
         )
+        due_s = time.monotonic() + wait_s + STALL_TIMEOUT_S
         async with asyncio.timeout(wait_s + timeout_s) as scope, request as response:
+            if body is None:
+                delay_s = min(time.monotonic() - due_s, RESEND_TIMEOUT_S)
+                self.overload_delay_s = max(delay_s, self.overload_delay_s / 2)
             if not response.ok:
                 await read_response(response)
             scope.reschedule(None)

@@ -77,21 +77,22 @@ class RouteTable:
         """Check the route to `name` while `request` is unanswered and the node is silent."""
 
         def check_if_unanswered() -> None:
-            nonlocal timer
             if not request.is_answered:
-                if (delay_s := self._responses_s[name] + STALL_TIMEOUT_S - time.monotonic()) <= 0:
+                delay_s = self._responses_s[name] + STALL_TIMEOUT_S - time.monotonic()
+                if delay_s <= 0:
                     self.start_check(name)
-                timer = loop.call_later(
-                    delay_s if delay_s > 0 else STALL_TIMEOUT_S, check_if_unanswered
-                )
+                start_timer(delay_s if delay_s > 0 else STALL_TIMEOUT_S)
 
-        loop = asyncio.get_running_loop()
-        timer: asyncio.TimerHandle = loop.call_later(STALL_TIMEOUT_S, check_if_unanswered)
+        def start_timer(delay_s: float) -> None:
+            timers[:] = [asyncio.get_running_loop().call_later(delay_s, check_if_unanswered)]
+
+        timers: list[asyncio.TimerHandle] = []
+        start_timer(STALL_TIMEOUT_S)
         self._requests[name].add(request)
         try:
             yield
         finally:
-            timer.cancel()
+            timers.pop().cancel()
             self._requests[name].remove(request)
 
     def record_response(self, name: str) -> None:

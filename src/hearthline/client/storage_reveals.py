@@ -349,14 +349,15 @@ class RevealUpload:
         state, interval_s = transfer.reported_state, self._get_probe_interval_s()
         if state is None or not state.is_connected:
             state = await self._probe_node(transfer.name)
-            is_recent = time.monotonic() < transfer.next_report_s + interval_s
-            return state or (transfer.reported_state if is_recent else None)
-        timeout_s = (2 - _REPORT_INTERVAL_SHARE) * interval_s
-        while transfer.body and time.monotonic() > transfer.next_report_s + interval_s / 4:
-            await asyncio.sleep(interval_s / 16)  # a blocked process first reads its sockets
-            if time.monotonic() > transfer.next_report_s + timeout_s:
+            if state is not None:
+                return state
+        poll_s, delay_s = interval_s / 16, 0.0
+        while transfer.reported_state and time.monotonic() > transfer.next_report_s + 4 * poll_s:
+            if delay_s > (2 - _REPORT_INTERVAL_SHARE) * interval_s - 2 * poll_s:
                 self._record_event(transfer.name, "stopped reporting")
                 return None
+            delay_s = time.monotonic() - transfer.next_report_s
+            await asyncio.sleep(poll_s)  # a blocked process reads its sockets before it decides
         return transfer.reported_state or state
 
     def _record_report(self, transfer: _Transfer, report: UploadReport, start_s: float) -> None:

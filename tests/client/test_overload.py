@@ -1,0 +1,217 @@
+"""The numbers of connections and requests that clients add to busy nodes."""
+
+import asyncio
+import contextlib
+import itertools
+import random
+import socket
+import ssl
+import time
+from types import SimpleNamespace
+
+import pytest
+from aiohttp import web
+
+from devtools.simulation.virtual_time import run_in_virtual_time
+from hearthline import service
+from hearthline.client import connector, storage_reveals
+from hearthline.client.sessions import create_session
+from hearthline.client.storage import StorageClient
+from hearthline.client.storage_reveals import RevealUpload, UploadState
+from hearthline.coordinator import relay_api
+from hearthline.coordinator.concurrency import TaskCache
+from hearthline.coordinator.replication.certificates import write_credentials
+from hearthline.local.event_loop import create_server_loop
+from hearthline.protocol.errors import ErrorCode, RefusedError
+from hearthline.protocol.genesis import StorageNode
+from hearthline.storage.progress import ProgressReporter
+from tests.storage.test_reveal_client import RECEIPT, REVEAL, SIZE
+from tests.support.storage_cluster import wait_until
+
+REQUEST_COUNT = 20
+
+
+@pytest.fixture(autouse=True)
+def long_timeouts(monkeypatch):
+    monkeypatch.setattr(connector, "ABANDON_TIMEOUT_S", 600)
+    monkeypatch.setattr(relay_api, "RESEND_TIMEOUT_S", 600)
+
+
+@contextlib.asynccontextmanager
+async def serve_node(*routes):
+    """Yield a client of the nodes "a" and "b", which share `routes`."""
+    application = service.create_application("test")
+    application.add_routes(routes)
+    async with service.serve_application(application, "127.0.0.1:0") as port:
+        nodes = [StorageNode(name, f"http://127.0.0.1:{port}/{name}") for name in "ab"]
+        async with StorageClient(nodes) as client:
+            yield client
+
+
+async def cancel_request(request, is_ready):
+    task = asyncio.create_task(request)
+    await asyncio.sleep(0)
+    await wait_until(is_ready)
+    task.cancel()
+    await asyncio.wait([task])
+
+
+@pytest.mark.parametrize(
+    ("size", "connection_count"), [(70_000, 1), (connector.MAX_DISCARDED_SIZE + 1, REQUEST_COUNT)]
+)
+async def test_cancelled_requests_keep_their_connection_if_the_response_is_small(
+    size, connection_count
+):
+    transports, responses = [], asyncio.Queue()
+
+    async def answer_request(request):
+        transports.append(request.transport)
+        return await responses.get()
+
+    async with serve_node(web.post("/a/item", answer_request)) as client:
+        for count in range(REQUEST_COUNT):
+            request = client.send_request("a", "POST", "/item", int)
+            await cancel_request(request, lambda count=count: len(transports) > count)
+            responses.put_nowait(web.Response(body=bytes(size)))
+            await wait_until(lambda: not client._session.connector._acquired)
+        assert len(set(transports)) == connection_count
+        responses.put_nowait(web.json_response(7))
+        assert await client.send_request("a", "POST", "/item", int) == 7
+
+
+@pytest.mark.parametrize("loop_factory", [asyncio.new_event_loop, create_server_loop])
+@pytest.mark.parametrize("is_idle", [False, True], ids=["awaited", "pooled"])
+def test_cancelled_requests_share_one_tls_handshake(tmp_path, loop_factory, is_idle):
+    files = write_credentials(bytes(32), {"127.0.0.1"}, tmp_path)
+    context = ssl.create_default_context(ssl.Purpose.CLIENT_AUTH)
+    context.load_cert_chain(files.certificate_file, files.key_file)
+
+    def answer_request(listener):
+        with context.wrap_socket(listener.accept()[0], server_side=True) as connection:
+            connection.recv(4096)
+            connection.sendall(b"HTTP/1.1 200 OK\r\nContent-Length: 1\r\n\r\n7")
+
+    async def send_requests(listener):
+        url = f"https://127.0.0.1:{listener.getsockname()[1]}"
+        async with create_session(files.authority_file) as session:
+            client = StorageClient([StorageNode("a", url)], session=session)
+            for _ in range(REQUEST_COUNT):
+                request = client.send_request("a", "GET", "/item", int)
+                await cancel_request(request, lambda: session.connector.is_waiting_for_tls(url))
+            server = asyncio.create_task(asyncio.to_thread(answer_request, listener))
+            await wait_until(lambda: not is_idle or session.connector._conns)
+            assert await client.send_request("a", "GET", "/item", int) == 7
+            await server
+
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        listener.settimeout(120)
+        with asyncio.Runner(loop_factory=loop_factory) as runner:
+            runner.run(send_requests(listener))
+        listener.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            listener.accept()
+
+
+async def upload_to_busy_node(decide_reveal, state, report_count=8):
+    """Return the nodes that got the reveal. No node answers a probe, and only "a" is busy.
+
+    It reports `state` for `report_count` times, and then awaits `decide_reveal`.
+    """
+    names, counts, is_due = [], itertools.count(1), asyncio.Event()
+
+    def get_state():
+        if next(counts) == report_count:
+            is_due.set()
+        return state
+
+    async def wait_for_decision(request):
+        await request.read()
+        await is_due.wait()
+        return await decide_reveal(request)
+
+    async def receive_reveal(request):
+        names.append(request.match_info["name"])
+        if names[-1] == "b":
+            return service.encode_response(RECEIPT)
+        reporter = ProgressReporter(request, get_state, int(request.query["report_ms"]) / 1000)
+        return await reporter.send_result(wait_for_decision(request))
+
+    async def ignore_probe(request):
+        await asyncio.Event().wait()
+
+    routes = (web.put("/{name}/v1/reveals", receive_reveal), web.get("/{path:.*}", ignore_probe))
+    async with serve_node(*routes) as client, asyncio.timeout(120):
+        times_s = (time.monotonic() + 0.1, time.monotonic() + 600)
+        upload = RevealUpload(client, REVEAL, bytes(SIZE), "ab", *times_s)
+        assert await upload.obtain_receipt() == RECEIPT
+    return names
+
+
+COPIED_STATE = UploadState(SIZE, True, True, 1, is_copied=True)
+
+
+async def test_worker_waits_for_a_node_that_reports_but_accepts_no_connection():
+    async def acknowledge_reveal(request):
+        return RECEIPT
+
+    assert await upload_to_busy_node(acknowledge_reveal, COPIED_STATE) == ["a"]
+
+
+async def test_refusal_after_a_report_reaches_the_worker():
+    async def refuse_reveal(request):
+        raise RefusedError(ErrorCode.REVEAL_LATE, "scripted")
+
+    with pytest.raises(RefusedError, match="scripted"):
+        await upload_to_busy_node(refuse_reveal, COPIED_STATE, 1)
+
+
+async def test_worker_leaves_a_node_whose_reports_stop():
+    async def drop_writes(request):
+        request.writer.write = lambda data: asyncio.sleep(0)
+        await wait_until(lambda: request.transport is None)
+        return RECEIPT
+
+    assert await upload_to_busy_node(drop_writes, COPIED_STATE, 2) == ["a", "b"]
+
+
+def test_search_among_silent_nodes_backs_off():
+    request_count, names = 0, list(map(str, range(100)))
+
+    async def send_request(*arguments, **options):
+        nonlocal request_count
+        request_count += 1
+        await asyncio.Event().wait()
+
+    async def upload_for_one_minute():
+        placement = SimpleNamespace(sites={})
+        transport = SimpleNamespace(send_request=send_request, placement=placement)
+        upload = storage_reveals.RevealUpload(transport, REVEAL, bytes(SIZE), names, 0, 5)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(upload.obtain_receipt(), 60)
+
+    run_in_virtual_time(upload_for_one_minute(), random.Random(0))
+    assert 10 < request_count < 40
+
+
+async def test_callers_of_a_coordinator_share_its_probe_of_a_node(monkeypatch):
+    requests = []
+
+    async def answer_probe(request):
+        requests.append(request)
+        return web.json_response({})
+
+    async with serve_node(web.get("/a/healthz/details", answer_probe)) as client:
+        pool = SimpleNamespace(storage_nodes=[StorageNode("a", client.urls["a"])])
+        async with create_session() as session:
+            coordinator = SimpleNamespace(
+                name="coordinator",
+                peers=SimpleNamespace(session=session),
+                replica=SimpleNamespace(machine=SimpleNamespace(pool=pool)),
+                relay_probe_cache=TaskCache(8),
+            )
+            arguments = (coordinator, SimpleNamespace(name="a"), None, None, True)
+            for period in (1, 2):
+                monkeypatch.setattr(relay_api, "time", SimpleNamespace(monotonic=period.__float__))
+                probes = (relay_api.probe_storage_node(*arguments) for _ in range(REQUEST_COUNT))
+                assert all(await asyncio.gather(*probes))
+                assert len(requests) == period
