@@ -60,6 +60,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Where the time of a full-size round goes](where-time-goes.md)
 - [The later runs on many machines](scale-runs.md)
 - [The coordinators' share of the last seconds](pipelined-appends.md)
+- [The log around the deadline](log-under-load.md)
 - [Locking leaves without waiting for backups](prefix-lock.md)
 - [One state machine for versions 2 and 3](protocol-version-3.md)
 - [Model exports that are correct or do not load](exports.md)

@@ -27,8 +27,8 @@ three coordinators and an 80 ms sleep before each append. Both ran at once, on a
 A fifth round, with the leader's crash, was final after 1.24 s and 1.90 s: worse. Its last wave closed
 0.9 s later, before any pipelining.
 
-Before the seal, more batches would mean more feed responses at the peak, so appends stay sequential
-(not measured). The first append of a chain is awaited directly, since a task would delay it by three loop iterations.
+Before the seal, more batches would mean more feed responses at the peak, so appends stayed sequential
+(not measured; [later](log-under-load.md) reversed). The first append of a chain is awaited directly, since a task would delay it by three loop iterations.
 
 ## The pause after finality
 
