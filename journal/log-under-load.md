@@ -63,6 +63,12 @@ Afterwards, with three coordinators and one run each:
 
 I did not repeat the collapsed run itself.
 
+## What the rehearsal missed
+
+On 105 machines (c5fcc4d), the loops were 92-96% busy from the leader's loss until the seal at 5.7 s. Storage nodes' relay probes opened 160-700 TLS
+connections a second at each coordinator, and applying the log had 8% of the samples. The rehearsal's storage nodes send no probes.
+The probes now use the streams. A coordinator still bounds handshakes only per loop iteration, not per second.
+
 ## Not built
 
 In the profiles after the deadline, the state machine has 35-40% of a loop, sockets and frames 20%, handlers 10% and signatures 4-6%.
