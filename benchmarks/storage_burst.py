@@ -93,6 +93,7 @@ async def run_clients(pool, template, round_number, deadline_s, reveals, reader_
                     await home.run_upload(upload)
                     latency_s = time.monotonic() - start_s
                     holders = reader.placement.copysets[upload.receipt_node]
+                    holders = holders if "log" in upload.stages_ms else ()  # another node logged it
                     blob = BlobRef(message.body.digest, message.body.size, holders)
                     if latency_s > lead_s + trace_s:
                         traces.append(f"slow at -{lead_s:.2f}: {upload.stages_ms} {upload.trace}")

@@ -187,3 +187,16 @@ async def test_reveal_that_is_logged_while_it_waits_is_not_copied(monkeypatch):
     is_released.set()
     assert await results == [("a0", "b0", "c0"), ()]
     assert len(names) == 2
+
+
+@pytest.mark.parametrize("silent_names", [{"b0"}, {"b0", "b1", "b2"}])
+async def test_silent_peers_are_replaced_although_no_other_reveal_advances(silent_names):
+    async def send_request(name, *arguments, **options):
+        return await asyncio.Future() if name in silent_names else 0.0
+
+    copier = create_copier(3, 0)
+    copier._context.peers.send_request = send_request
+    copier._context.parameters = Parameters(storage_timeout_ms=600_000)  # the general rule waits
+    holders = await asyncio.wait_for(store_reveal(copier), 60)
+    assert len(set(holders) - silent_names) == 3
+    assert any(name.startswith("b") for name in holders) == (len(silent_names) == 1)

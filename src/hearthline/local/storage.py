@@ -2,6 +2,7 @@
 
 import asyncio
 import multiprocessing
+import sys
 from collections.abc import Sequence
 from multiprocessing.process import BaseProcess
 from pathlib import Path
@@ -12,6 +13,9 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
 from hearthline.service.logs import configure_logging
 from hearthline.storage.node import run_storage
+
+# After each system call and each kernel, a thread waits this long for the GIL of a busy event loop.
+_SWITCH_INTERVAL_S = 0.0005
 
 
 def run_storage_processes(pool: PoolDirectory, name: str, data_directory: Path | None) -> None:
@@ -61,6 +65,7 @@ def run_storage_process(
                 raise HearthlineError(f"process {exited_names[0]} exited") from None
             raise
 
+    sys.setswitchinterval(_SWITCH_INTERVAL_S)
     run_until_signal(run_node(), create_server_loop)
 
 

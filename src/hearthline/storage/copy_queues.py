@@ -10,7 +10,9 @@ from hearthline.client.failover import NodeRequest
 from hearthline.timing import POLL_INTERVAL_S
 
 MAX_CONCURRENT_COPIES = 10  # to one peer; each has a warm connection
+MAX_HEDGE_COUNT = 2
 
+_HEDGE_FACTOR = 3
 _LAG_FACTOR = 2  # an overload that all nodes share moves no work
 _PEER_SAMPLE_COUNT = 4
 _REPORT_LIFETIME_S = 3.0  # a peer that gets no copies sends no newer one
@@ -115,3 +117,43 @@ class PeerQueue:
             self._progress_s = now_s
             for request in self._waiting_requests:
                 request.record_progress(grace_s)
+
+
+class HedgeTimer:
+    """Marks a copy as stalled once it takes much longer than another copy of the same bytes did.
+
+    The general rule needs recent successes for a comparison, and after the last reveal has none.
+    """
+
+    def __init__(self, min_timeout_s: float, confirm_hedge: Callable[[str], bool]) -> None:
+        self._min_timeout_s = min_timeout_s
+        self._confirm_hedge = confirm_hedge  # takes the name of the stalled peer
+        self._starts_s: dict[NodeRequest, float] = {}
+        self._fastest_s: float | None = None
+        self._hedge_count = 0
+
+    @contextlib.contextmanager
+    def time_copy(self, request: NodeRequest) -> Iterator[None]:
+        """Run the copy `request` in the block."""
+        self._starts_s[request] = start_s = time.monotonic()
+        self._start_timer(request)
+        try:
+            yield
+        finally:
+            del self._starts_s[request]
+        if self._fastest_s is None:
+            self._fastest_s = time.monotonic() - start_s
+            for other in self._starts_s:
+                self._start_timer(other)
+
+    def _start_timer(self, request: NodeRequest) -> None:
+        if self._fastest_s is not None:  # a substitute gets longer: its connection may be new
+            timeout_s = (1 + self._hedge_count) * self._min_timeout_s
+            end_s = self._starts_s[request] + max(timeout_s, _HEDGE_FACTOR * self._fastest_s)
+            asyncio.get_running_loop().call_later(end_s - time.monotonic(), self._hedge, request)
+
+    def _hedge(self, request: NodeRequest) -> None:
+        is_due = request in self._starts_s and self._hedge_count < MAX_HEDGE_COUNT
+        if is_due and self._confirm_hedge(request.name):
+            request.is_stalled = True
+            self._hedge_count += 1

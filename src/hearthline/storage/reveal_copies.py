@@ -9,6 +9,7 @@ import contextlib
 import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable
 from dataclasses import dataclass, field
+from functools import partial
 from typing import NamedTuple
 
 import msgspec
@@ -25,7 +26,13 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.storage import timing
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
-from hearthline.storage.copy_queues import MAX_CONCURRENT_COPIES, NodeBacklog, PeerQueue
+from hearthline.storage.copy_queues import (
+    MAX_CONCURRENT_COPIES,
+    MAX_HEDGE_COUNT,
+    HedgeTimer,
+    NodeBacklog,
+    PeerQueue,
+)
 from hearthline.storage.disk import PartialFile
 from hearthline.storage.replication import Replicator, encode_location
 from hearthline.storage.store import Location
@@ -215,7 +222,8 @@ class RevealCopier:
                 )
             if await replicator.keep_copy(attempt.name, blob, location, first.is_cached):
                 return None
-            with (queue := self._get_queue(attempt.name)).backlog.track_operation(attempt):
+            queue = self._get_queue(attempt.name)
+            with queue.backlog.track_operation(attempt), hedges.time_copy(attempt):
                 await send_copy(attempt, queue)
             for copies in entries:
                 self.backlog.finish_operation(copies)
@@ -241,7 +249,17 @@ class RevealCopier:
         first_names = [context.name] if context.is_member else []
         first_names += [name for name in first.early_copies if name in context.peers.urls]
         names = self._choose_nodes(blob, location, first_names)
+        timeout_s = timing.COPY_HEDGE_S + 2 * context.compute_transfer_s(blob.size)
+        hedges = HedgeTimer(timeout_s, partial(self._confirm_hedge, len(names)))
         return await replicator.run_copies(blob, location, names, store_copy)
+
+    def _confirm_hedge(self, node_count: int, name: str) -> bool:
+        """Suspect `name` if the seal soon waits, and enough nodes remain for all copies."""
+        parameters = self._context.parameters
+        is_urgent = 1000 * self._transfers.ingress.get_remaining_s() < parameters.storage_timeout_ms
+        if is_confirmed := is_urgent and node_count > parameters.replica_count + MAX_HEDGE_COUNT:
+            self._context.peers.health.suspect_node(name)
+        return is_confirmed
 
     def _choose_nodes(self, blob: BlobRef, location: Location, first_names: list[str]) -> list[str]:
         """Put the peers last that are overloaded, or slower than another of the first choice."""

@@ -19,6 +19,7 @@ from hearthline.storage.copy_queues import MAX_CONCURRENT_COPIES
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.replication import Replicator
 
+_SUBSTITUTE_CONNECTION_COUNT = 5  # to the first substitute in each site
 _ZEROS = memoryview(bytes(CHUNK_SIZE))
 
 
@@ -78,6 +79,7 @@ class ConnectionWarmer:
         location = self._replicator.get_update_location(context.status.round_number)
         targets = self._replicator.list_targets(context.pool_id, location, [context.name])
         replica_count = context.parameters.replica_count
-        for name in targets[: replica_count + (replica_count > 1)]:  # with the first substitute
-            warmups[name] = Warmup(name, MAX_CONCURRENT_COPIES, is_for_uploads=True)
+        for index, name in enumerate(targets[: 2 * replica_count if replica_count > 1 else 1]):
+            count = MAX_CONCURRENT_COPIES if index < replica_count else _SUBSTITUTE_CONNECTION_COUNT
+            warmups[name] = Warmup(name, count, is_for_uploads=True)
         return [warmup for name, warmup in warmups.items() if name != context.name]
