@@ -38,6 +38,7 @@ No program can tell whether an interrupted command has moved money, so `settle -
 |---|---|---|
 | Who may start it? | Whoever finds no local record of an attempt. A second directory, or a restored one, has none. | Only the process whose log entry created the settlement. A crash just before the command also needs an answer. |
 | How is a retry confirmed? | A flag. In a script or the shell's history, it would pay again after the next failure. | The attempt's name, which changes before the command starts. |
+| What if the command outlives a killed `settle`? | Telling the operator to check that none runs. A trial found no transfer yet, retried, and paid twice. Ending it from a signal handler misses SIGKILL, and could cut a payment in half. | The command inherits a lock on its output file, and `settle` refuses while that is held. The file also keeps the transfer ID, which a broken pipe lost. |
 | Where is the transfer ID? | In the ledger, which needs a new entry and restore rules, and would not close the gap between the payment and its record. | In a file beside the settlement. |
 
 `--transfer-id` and `--retry` never record a settlement. Otherwise, repeating one would mark the next settlement as paid.

@@ -1,7 +1,9 @@
 """`settle --exec` starts a payment again only after the operator has said that it failed."""
 
 import asyncio
+import fcntl
 import json
+import os
 import signal
 import subprocess
 import sys
@@ -31,6 +33,11 @@ class Bank:
     async def settle_pool(self, *options):
         return await asyncio.to_thread(invoke_json, "settle", self.pool.path, *options)
 
+    async def wait_for_command(self, number):
+        with get_settlement_path(self.pool, number).with_suffix(".output").open() as file:
+            await asyncio.to_thread(fcntl.flock, file, fcntl.LOCK_EX)
+            return file.read()
+
     async def expect_refusal(self, message, *options):
         with pytest.raises(HearthlineError, match=message):
             await self.settle_pool(*options)
@@ -49,6 +56,7 @@ async def test_killed_payment_is_not_repeated(cluster, bank):
         subprocess.run, [*command, bank.build_option("kill -9 $PPID")]
     )
     assert process.returncode == -signal.SIGKILL
+    await bank.wait_for_command(1)
     await cluster.run_round()
     for options in ([], [bank.build_option()], [bank.build_option(), "--retry=1-0"]):
         await bank.expect_refusal(r"settlement 1 .* may have been paid.*--retry 1-1", *options)
@@ -68,6 +76,23 @@ async def test_killed_payment_is_not_repeated(cluster, bank):
         name.unlink()
     await bank.expect_refusal("--retry 2-0", bank.build_option())
     assert bank.list_payments() == [1, 2]
+
+
+async def test_payment_that_outlives_settle_blocks_a_retry(bank, tmp_path):
+    os.mkfifo(fifo_path := tmp_path / "fifo")
+    payment = bank.build_option().removeprefix("--exec=")
+    option = f"--exec=kill $PPID; read line < {fifo_path}; {payment}"
+    command = [sys.executable, "-m", "hearthline", "settle", bank.pool.path, option]
+    with fifo_path.open("r+b", buffering=0) as fifo:
+        try:
+            await asyncio.to_thread(subprocess.run, command)
+            for options in ([], [bank.build_option(), "--retry=1-1"]):
+                await bank.expect_refusal("still running, and may yet pay", *options)
+        finally:
+            fifo.write(b"\n")
+        assert (await bank.wait_for_command(1)).endswith("id-1\n")
+    assert (await bank.settle_pool("--transfer-id=id-1"))["transfer_id"] == "id-1"
+    assert bank.list_payments() == [1]
 
 
 async def test_each_retry_needs_its_own_confirmation(cluster, bank):

@@ -179,5 +179,7 @@ async def test_file_without_answers_is_refused(served, tmp_path):
 def test_values_reach_a_command_as_text(tmp_path):
     value = f"$(touch {tmp_path}/a); touch {tmp_path}/b"
     command = 'printf %s "$HEARTHLINE_NAME$HEARTHLINE_EMPTY"'
-    assert run_user_command(command, {"name": value, "empty": None}, True) == value.encode()
-    assert not list(tmp_path.iterdir())
+    with (output_path := tmp_path / "output").open("wb") as file:
+        run_user_command(command, {"name": value, "empty": None}, file)
+    assert output_path.read_text() == value
+    assert list(tmp_path.iterdir()) == [output_path]

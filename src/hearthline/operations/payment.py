@@ -4,8 +4,10 @@ The command starts by itself only in the process that logged the settlement. Any
 cannot know whether money has moved, so it needs the operator's answer.
 """
 
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
-from typing import NamedTuple
+from typing import IO, NamedTuple
 
 import msgspec
 
@@ -19,6 +21,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import RecordedSettlement
 
 _TRANSFER_SUFFIX = ".transfer"
+_OUTPUT_SUFFIX = ".output"
 _MAX_TRANSFER_ID_LENGTH = 256
 
 
@@ -67,10 +70,6 @@ def pay_settlement(
         return None
     is_unpaid = is_new and not record.attempt_count
     is_unpaid |= request.retried_attempt == _name_attempt(settlement, record)
-    if request.command is None or not is_unpaid:
-        raise _build_unknown_error("an earlier command recorded it", settlement, record)
-    record.attempt_count += 1
-    _write_record(path, record)
     variables = {
         "csv_file": json_path.with_suffix(".csv"),
         "json_file": json_path,
@@ -79,12 +78,39 @@ def pay_settlement(
         "reward_unit": settlement.reward_unit or "",
         "root": settlement.root,
     }
-    try:
-        output = run_user_command(request.command, variables, captures_output=True)
-        lines = output.decode(errors="replace").strip().splitlines()
-        return _record_transfer(path, record, lines[-1].strip() if lines else "")
-    except HearthlineError as error:
-        raise _build_unknown_error(str(error), settlement, record) from error
+    output_path = json_path.with_suffix(_OUTPUT_SUFFIX)
+    with _lock_output_file(output_path) as output_file:
+        if request.command is None or not is_unpaid:
+            raise _build_unknown_error("an earlier command recorded it", settlement, record)
+        record.attempt_count += 1
+        _write_record(path, record)
+        offset = output_file.tell()
+        try:
+            run_user_command(request.command, variables, output_file)
+            lines = output_path.read_bytes()[offset:].decode(errors="replace").strip().splitlines()
+            return _record_transfer(path, record, lines[-1].strip() if lines else "")
+        except HearthlineError as error:
+            raise _build_unknown_error(str(error), settlement, record) from error
+
+
+@contextmanager
+def _lock_output_file(path: Path) -> Iterator[IO[bytes]]:
+    """Open `path` for appending, unless a process of an earlier payment command has it open.
+
+    The command inherits the lock, and can outlive `settle`. `filelock` would unlock it on exit.
+    """
+    import fcntl  # only `--exec` needs a POSIX system
+
+    path.touch(mode=0o600)
+    with path.open("ab") as file:
+        try:
+            fcntl.flock(file, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            raise HearthlineError(
+                f"an earlier --exec command is still running, and may yet pay {path.stem}; wait "
+                f"for the processes that have {path} open, or end them"
+            ) from None
+        yield file
 
 
 def _name_attempt(settlement: RecordedSettlement, record: _TransferRecord) -> str:
@@ -98,8 +124,9 @@ def _build_unknown_error(
     total = format_amount(settlement.total_amount, settlement.reward_unit or "")
     return HearthlineError(
         f"settlement {settlement.number} (total {total}, root "
-        f"{settlement.root}) may have been paid: {cause}. Once no payment command runs, look it "
-        "up. If it is paid, or after you have paid the rest, run `settle --transfer-id ID`; if "
+        f"{settlement.root}) may have been paid: {cause}. Look it up; the command's output is in "
+        f"settlement-{settlement.number:04}{_OUTPUT_SUFFIX}. "
+        "If it is paid, or after you have paid the rest, run `settle --transfer-id ID`; if "
         f"nothing is paid, add `--retry {_name_attempt(settlement, record)}` to `settle --exec`"
     )
 

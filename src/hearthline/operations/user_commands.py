@@ -3,6 +3,7 @@
 import os
 import subprocess
 from collections.abc import Mapping
+from typing import IO
 
 from hearthline.protocol.errors import HearthlineError
 
@@ -10,19 +11,24 @@ _STDERR_DESCRIPTOR = 2
 
 
 def run_user_command(
-    command: str, variables: Mapping[str, object], captures_output: bool = False
-) -> bytes:
+    command: str, variables: Mapping[str, object], output_file: IO[bytes] | None = None
+) -> None:
     """Run `command` in the shell, with each of `variables` in HEARTHLINE_<NAME>; None is empty.
 
-    No value becomes part of the shell's input. Standard output is returned if `captures_output`,
-    and otherwise goes to standard error, so that it does not mix with the caller's JSON.
+    No value becomes part of the shell's input. Standard output goes to `output_file`, which the
+    command keeps open even if it redirects its output, or else to standard error, so that it does
+    not mix with the caller's JSON.
     """
     environment = os.environ | {
         f"HEARTHLINE_{name.upper()}": "" if value is None else str(value)
         for name, value in variables.items()
     }
-    output = subprocess.PIPE if captures_output else _STDERR_DESCRIPTOR
-    result = subprocess.run(command, shell=True, env=environment, stdout=output, check=False)
-    if result.returncode:
-        raise HearthlineError(f"the --exec command failed with exit code {result.returncode}")
-    return result.stdout or b""
+    exit_code = subprocess.call(
+        command,
+        shell=True,
+        env=environment,
+        stdout=output_file or _STDERR_DESCRIPTOR,
+        pass_fds=[output_file.fileno()] if output_file else [],
+    )
+    if exit_code:
+        raise HearthlineError(f"the --exec command failed with exit code {exit_code}")
