@@ -1,5 +1,6 @@
 """Changes of the list of storage nodes keep every blob in service."""
 
+import asyncio
 import contextlib
 import shutil
 
@@ -7,14 +8,17 @@ import aiohttp
 import pytest
 from msgspec.structs import replace
 
+from hearthline.local.pool import LocalPool
 from hearthline.local.supervisor import Supervisor
 from hearthline.operations.administration import apply_storage_nodes
 from hearthline.operations.connection import PoolClients
 from hearthline.pool.config import StorageConfig, build_local_config, write_config
 from hearthline.pool.config_editing import remove_node
+from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.entries import SetStorageNodes
 from hearthline.protocol.errors import RefusedError
 from tests.support.disk_faults import inject_fault, start_faulty_storage
+from tests.support.ports import find_free_url
 from tests.support.storage_cluster import PARAMETERS, run_cluster, wait_until
 
 
@@ -80,6 +84,20 @@ async def test_supervisor_restarts_no_removed_node(cluster):
         states = (await anext(reports)).nodes
     assert "restarted" in states["storage-1"] and "removed" in states["storage-2"]
     assert not cluster.processes.is_running("storage-2")
+
+
+async def test_supervisor_follows_replaced_coordinators(cluster):
+    path, (url,) = cluster.pool.config_path, cluster.pool.config.coordinator_urls
+    path.write_text((text := path.read_text()).replace(url, find_free_url()))
+    with LocalPool(PoolDirectory(cluster.pool.path)) as nodes:
+        nodes.start_worker("worker-0")
+        nodes.kill_node("worker-0")
+        path.write_text(text)
+        async with contextlib.aclosing(Supervisor(nodes).watch_pool()) as reports:
+            assert "restarted" in (await anext(reports)).nodes["worker-0"]
+            async with asyncio.timeout(120):
+                await anext(health async for health in reports if health.status)
+        await wait_until(lambda: "joined pool" in nodes.get_log_path("worker-0").read_text())
 
 
 async def test_node_does_not_count_its_own_copy_as_that_of_a_swapped_address(tmp_path):

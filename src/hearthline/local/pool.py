@@ -3,7 +3,7 @@
 import asyncio
 import os
 import urllib.request
-from collections.abc import Collection
+from collections.abc import Collection, Sequence
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -64,6 +64,7 @@ class LocalPool(ProcessGroup):
         super().__init__(log_directory or pool.path / "logs", environment)
         self.pool = pool
         self.model_niceness = 0
+        self._clients: dict[str, tuple[str, dict[str, object]]] = {}
 
     @property
     def urls(self) -> list[str]:
@@ -113,12 +114,21 @@ class LocalPool(ProcessGroup):
         """Start worker `name`; `options` are keyword arguments of `run_worker`."""
         self._start_client(name, "hearthline.worker.node:run_worker", options)
 
+    def restart_exited_node(self, name: str, urls: Sequence[str]) -> None:
+        """Start node `name` again. A validator or worker gets the coordinators' current `urls`."""
+        if name in self._clients:
+            target, options = self._clients[name]
+            self._start_client(name, target, options | {"urls": list(urls)})
+        else:
+            self.restart_node(name)
+
     def _start_server(self, name: str, target: str, options: dict[str, object]) -> None:
         self.start_node(
             name, target, {"pool": PoolDirectory(self.pool.path), "name": name} | options
         )
 
     def _start_client(self, name: str, target: str, options: dict[str, object]) -> None:
+        self._clients[name] = (target, options)
         defaults = {
             "urls": self.urls,
             "directory": self.pool.get_node_directory(name),

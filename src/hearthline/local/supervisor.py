@@ -35,19 +35,23 @@ class Supervisor:
 
     def __init__(self, local_pool: LocalPool) -> None:
         self._local_pool = local_pool
+        self._config = local_pool.pool.config  # the last valid content of pool.toml
         self._start_times_s = dict.fromkeys(local_pool.names, time.monotonic())
         self._failure_counts: Counter[str] = Counter()
 
     async def watch_pool(self) -> AsyncIterator[PoolHealth]:
         """Yield the pool's health repeatedly. Raise HearthlineError if the pool cannot run."""
-        config = self._local_pool.pool.config
-        names = {node.url: node.name for node in config.coordinators}
-        names |= {node.url: node.name for node in config.storage}
-        async with create_session(config.ca_file) as session:
-            client = CoordinatorClient(
-                config.coordinator_urls, session=session, timeout_s=NODE_TIMEOUT_S
-            )
+        async with create_session(self._config.ca_file) as session:
             while True:
+                # A node's removal precedes its exit, so pool.toml is read after the exit codes.
+                exit_codes = dict(self._local_pool.get_exit_codes())
+                with contextlib.suppress(HearthlineError):  # a restarted server reports it
+                    self._config = read_config(self._local_pool.pool.config_path)
+                names = {node.url: node.name for node in self._config.coordinators}
+                names |= {node.url: node.name for node in self._config.storage}
+                client = CoordinatorClient(
+                    self._config.coordinator_urls, session=session, timeout_s=NODE_TIMEOUT_S
+                )
                 nodes, status = dict.fromkeys(self._local_pool.names, RUNNING), None
                 for url, state in (await check_health(session, names)).items():
                     nodes[names[url]] = state
@@ -55,7 +59,7 @@ class Supervisor:
                     status = await client.get_status()
                     if not status.round_number:
                         await self._check_log(client)
-                yield PoolHealth(nodes | self._restart_exited_nodes(), status)
+                yield PoolHealth(nodes | self._restart_exited_nodes(exit_codes), status)
                 await asyncio.sleep(CHECK_INTERVAL_S)
 
     async def _check_log(self, client: CoordinatorClient) -> None:
@@ -70,20 +74,16 @@ class Supervisor:
             )
 
     def _list_removed_names(self) -> set[str]:
-        pool = self._local_pool.pool
-        try:
-            initial_names, names = (
-                {node.name for node in config.coordinators}
-                | {node.name for node in config.storage_processes}
-                for config in (pool.config, read_config(pool.config_path))
-            )
-        except HearthlineError:  # the restarted node reports it
-            return set()
+        initial_names, names = (
+            {node.name for node in config.coordinators}
+            | {node.name for node in config.storage_processes}
+            for config in (self._local_pool.pool.config, self._config)
+        )
         return initial_names - names
 
-    def _restart_exited_nodes(self) -> dict[str, str]:
+    def _restart_exited_nodes(self, exit_codes: dict[str, int]) -> dict[str, str]:
         states = {}
-        for name, exit_code in self._local_pool.get_exit_codes().items():
+        for name, exit_code in exit_codes.items():
             if name in self._list_removed_names():
                 states[name] = "stopped, and removed from pool.toml"
                 continue
@@ -92,7 +92,7 @@ class Supervisor:
             self._failure_counts[name] += exit_code > 0
             if self._failure_counts[name] == _MAX_CONSECUTIVE_FAILURES:
                 self._local_pool.check_exit_codes()
-            self._local_pool.restart_node(name)
+            self._local_pool.restart_exited_node(name, self._config.coordinator_urls)
             self._start_times_s[name] = time.monotonic()
             states[name] = f"restarted after exit code {exit_code}"
         return states
