@@ -9,6 +9,7 @@ from peft import PeftModel, get_peft_model_state_dict
 from safetensors.torch import save_file
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
+from hearthline.model.answers import Answer
 from hearthline.model.corpus.options import CorpusOptions
 from hearthline.operations.evaluation import ModelEvaluator
 from hearthline.operations.user_commands import run_user_command
@@ -174,6 +175,11 @@ async def test_file_without_answers_is_refused(served, tmp_path):
     model = PublishedModel(served.info.first_job, None)
     with pytest.raises(HearthlineError, match="no usable example; dropped 1: no prompt"):
         await evaluate_records(served, tmp_path, [{"text": "plain text"}], model)
+
+
+def test_decomposed_accents_match_but_missing_ones_do_not():
+    assert Answer("", expected="cafe\u0301", generated="caf\u00e9").is_match
+    assert not Answer("", expected="cafe", generated="caf\u00e9").is_match
 
 
 def test_values_reach_a_command_as_text(tmp_path):

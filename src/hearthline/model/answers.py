@@ -4,6 +4,7 @@ from collections.abc import Sequence
 from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
+from unicodedata import normalize
 
 import msgspec
 import numpy as np
@@ -43,8 +44,8 @@ class Answer(msgspec.Struct, frozen=True):
 
     @property
     def is_match(self) -> bool:
-        """Whether the answer is exactly the expected one."""
-        return self.generated == self.expected
+        """Whether the answer is the expected one, in any canonically equivalent Unicode form."""
+        return normalize("NFC", self.generated) == normalize("NFC", self.expected)
 
 
 def read_examples(
