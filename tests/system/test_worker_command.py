@@ -76,7 +76,8 @@ def test_sigterm_lets_each_process_finish_its_committed_round(live_pool, tmp_pat
             assert process.wait(240) == 0
         finally:
             process.send_signal(signal.SIGINT)
-    for name in ("worker", "worker-2"):
+    for number, name in enumerate(("worker", "worker-2"), 1):
+        assert f"process {number}: finishing the committed round" in log_path.read_text()
         data = (tmp_path / name / "outcomes.jsonl").read_bytes()
         (outcome,) = msgspec.json.Decoder(RoundOutcome).decode_lines(data)
         assert [receipt.body.kind for receipt in outcome.receipts] == ["commit", "reveal"]

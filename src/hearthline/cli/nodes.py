@@ -57,15 +57,25 @@ _logger = logging.getLogger(__name__)
 class _TextFormatter(logging.Formatter):
     def formatMessage(self, record: logging.LogRecord) -> str:
         level = "" if record.levelno == logging.INFO else f"{record.levelname.lower()}: "
-        return f"{self.formatTime(record, '%H:%M:%S')} {level}{escape_text(record.getMessage())}"
+        label = f"{record.label}: " if hasattr(record, "label") else ""
+        message = escape_text(label + level + record.getMessage())
+        return f"{self.formatTime(record, '%H:%M:%S')} {message}"
 
 
-def _configure_logging(role: str, as_json: bool = True) -> None:
+def _configure_logging(role: str, as_json: bool = True, label: str | None = None) -> None:
     from hearthline.service import configure_logging
 
     configure_logging(role)
+    handler = logging.getLogger().handlers[0]
     if not as_json:
-        logging.getLogger().handlers[0].setFormatter(_TextFormatter())
+        handler.setFormatter(_TextFormatter())
+    if label:
+
+        def add_label(record: logging.LogRecord) -> bool:
+            record.label = label
+            return True
+
+        handler.addFilter(add_label)
 
 
 def _resolve_server_name(
@@ -198,6 +208,7 @@ def start_worker(
     ] = False,
     listen: ListenOption = None,
     as_json: JsonLogsOption = False,
+    log_label: Annotated[str | None, typer.Option(hidden=True)] = None,  # set by --processes
 ) -> None:
     """Train for a pool and earn rewards.
 
@@ -223,7 +234,7 @@ def start_worker(
         arguments = [url, *arguments, *["--json"] * as_json]
         raise typer.Exit(_run_worker_processes(arguments, directory, listen, process_count))
 
-    _configure_logging("worker", as_json)
+    _configure_logging("worker", as_json, log_label)
     _logger.info("loading PyTorch")
 
     import asyncio
@@ -284,5 +295,6 @@ def _run_worker_processes(
     for index in range(count):
         path = f"{directory.resolve()}-{index + 1}" if index else directory
         command = [sys.executable, "-m", "hearthline", "worker", *arguments, f"--directory={path}"]
+        command.append(f"--log-label=process {index + 1}")
         commands.append(command + [f"--listen={host}:{int(port) + index}"] * bool(listen))
     return run_child_processes(commands)
