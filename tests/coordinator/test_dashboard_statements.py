@@ -70,10 +70,10 @@ async def test_only_the_silent_validators_are_named_in_a_blocked_round(cluster):
 async def test_pending_pay_without_validators_is_reported(cluster):
     await cluster.change_parameters(scoring=ScoringConfig(gradient_batch_count=1))
     await cluster.run_round(20)
-    await cluster.change_parameters(max_rounds=1, task_timeout_ms=600_000)
+    await cluster.change_parameters(max_rounds=1, task_timeout_ms=600_000, reward_unit="EUR")
     cluster.processes.restart_node("coordinator-0")  # so that no validator has polled recently
     await cluster.open_round()
-    expected = "in pending pay are waiting for validators"
+    expected = "EUR in pending pay are waiting for validators"
     async with open_page(cluster) as page:
         for text in ("Training has stopped", "4 of 4 validators are not connected", expected):
             await expect(page.locator("#alerts")).to_contain_text(text)
@@ -228,6 +228,9 @@ async def test_alert_lasts_from_a_round_without_workers_until_one_reveals(cluste
     async with open_page(cluster) as page:
         expected = f"No worker revealed an update in round {number}"
         await expect(page.locator("#alerts")).to_contain_text(expected)
+        assert expected in await read_status_warnings(cluster)
+        await open_fragment(page, get_public_key(cluster.validator_keys[0]))
+        await expect(page.locator("#detail")).to_contain_text("the round had no update to score")
         await cluster.run_round(1)
         await expect(page.locator("#alerts")).not_to_contain_text("No worker revealed")
 

@@ -2,7 +2,8 @@
 
 import asyncio
 
-from tests.support.operations import invoke_json
+from hearthline.coordinator.round_lengths import compute_overhead_ms
+from tests.support.operations import invoke_command, invoke_json
 
 
 async def test_forecast_adds_the_measured_overhead_to_the_current_windows(cluster):
@@ -24,3 +25,17 @@ async def test_forecast_adds_the_measured_overhead_to_the_current_windows(cluste
     assert (
         forecast["remaining_s"] == forecast["remaining_round_count"] * (round_ms + 60_000) // 1000
     )
+
+
+async def test_forecast_and_status_say_that_batches_are_reused(cluster):
+    url = cluster.urls["coordinator-0"]
+    for may_reuse in (False, True):
+        await cluster.change_parameters(reuse_held_out=may_reuse)
+        for arguments in (("pool", "forecast", cluster.pool.path), ("status", url)):
+            result = await asyncio.to_thread(invoke_command, *arguments)
+            assert ("then reused" in result.output) == may_reuse
+
+
+def test_round_that_closed_early_keeps_its_length_unless_the_windows_end_sooner():
+    for current_ms, expected_ms in {90_000: 15_000, 600_000: 15_000, 9000: 12_000}.items():
+        assert current_ms + compute_overhead_ms(15_000, 12_000, 90_000, current_ms) == expected_ms

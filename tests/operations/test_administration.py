@@ -156,9 +156,12 @@ def test_rounds_verify_after_the_only_storage_node_is_replaced(nodes):
 def test_parameters_are_set_in_the_file_only_before_the_first_start(tmp_path):
     pool = create_tiny_pool(tmp_path, data=FILES[:15])
     command = ("pool", "set", pool.path)
-    assert len(invoke_json(*command, "round_reward=7", "total_budget=70")) == 2
+    assert len(invoke_json(*command, "round_reward=7", "total_budget=70", "reward_unit=EUR")) == 3
     refusals = {
-        "round_reward=71": "exceeds total_budget",
+        "round_reward=71": r"71 EUR\) exceeds total_budget",
+        "round_reward=1e1": "write only digits",
+        "reward_unit=$": "must be a name such as micro-USD",
+        "reuse_held_out=yes": "write true or false",
         "rank=4": "rank is immutable.*--rank",
         "model.sequence_length=4": "sequence_length is immutable",
         "allow_cleartext=true": "no parameter; edit it in pool.toml",

@@ -155,7 +155,8 @@ def test_used_batches_are_drawn_again_only_if_the_operator_allows_it():
     add_segment(pool, held_out_batch_count=7)
     pool.propose_entry(WithdrawData(0))
     records = [run_round(pool, 2) for _ in range(2)]
-    assert "no unused held-out batch" in pool.machine.get_status().stop_reason
+    stop_reason = pool.machine.get_status().stop_reason
+    assert "no unused held-out batch" in stop_reason and "reuse_held_out=true" in stop_reason
 
     pool.propose_entry(SetParameters(replace(pool.machine.parameters, reuse_held_out=True)))
     records += [run_round(pool, 2) for _ in range(6)]

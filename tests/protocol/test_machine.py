@@ -244,9 +244,10 @@ def test_too_few_validators_delay_the_round_instead_of_shrinking_the_quorum():
     assert WORKER in machine.get_opening().validators
 
 
-def test_deposit_below_the_minimum_is_refused_and_can_be_repeated(machine):
+def test_deposit_below_the_minimum_is_refused_and_can_be_repeated():
+    machine = open_machine(reward_unit="EUR")
     refusal = apply_entry(machine, entries.RegisterValidator(WORKER, 10**9 // 2, "deposit-1"))
-    assert refusal.code is ErrorCode.STAKE_TOO_LOW
+    assert refusal.code is ErrorCode.STAKE_TOO_LOW and "500,000,000 EUR" in refusal.message
     assert apply_entry(machine, entries.RegisterValidator(WORKER, 10**9, "deposit-1")) is None
     assert machine.pool.stakes[WORKER].amount == 10**9
 

@@ -56,9 +56,9 @@ def test_total_budget_is_never_exceeded(total_budget):
 
 
 def test_stop_reason_states_the_spent_amount_of_the_status_apart_from_reserved_refunds():
-    machine = create_pool(7, total_budget=10_000, round_reward=1000).machine
+    machine = create_pool(7, total_budget=10_000, round_reward=1000, reward_unit="EUR").machine
     machine.pool.progress.spent_amount, machine.pool.progress.reserved_amount = 7000, 3000
     assert machine.get_status().spent_amount == 7000
     assert machine.pool.get_stop_reason().startswith(
-        "7,000 of total_budget (10,000) is spent, 3,000 is reserved for refunds, and the rest"
+        "7,000 EUR of total_budget (10,000) is spent, 3,000 EUR is reserved for refunds, and the"
     )

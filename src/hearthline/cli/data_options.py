@@ -93,4 +93,5 @@ def describe_forecast(forecast: "Forecast") -> str:
     duration = f"{forecast.remaining_s / unit_s:.1f} {unit}"
     basis = f"{duration} at {forecast.round_s:,.1f} s per round"
     basis = basis if forecast.is_measured else f"about {duration} with whole windows"
-    return f"{forecast.remaining_round_count:,} rounds ({basis})"
+    ending = ", and is then reused" if forecast.reuses_batches else ""
+    return f"{forecast.remaining_round_count:,} rounds ({basis}){ending}"

@@ -222,7 +222,7 @@ def show_status(
 ) -> None:
     """Show the latest round and why it is delayed."""
     from hearthline.local.health import HEALTHY
-    from hearthline.protocol.scoring.explanations import describe_fallback
+    from hearthline.protocol.scoring.explanations import describe_absent_workers, describe_fallback
     from hearthline.protocol.scoring.rules import list_scoring_warnings
 
     state = query_pool(url, timeout_s, _fetch_state)
@@ -233,7 +233,8 @@ def show_status(
         opening if opening and opening.job_number == status.job_number else None,
     )
     warnings += list_scoring_warnings(job.model, opening) if opening else []
-    warnings += filter(None, [status.audit_warning, describe_fallback(header) if header else None])
+    texts = (describe_fallback(header), describe_absent_workers(header, status)) if header else ()
+    warnings += filter(None, [status.audit_warning, *texts])
     if as_json:
         print_json(
             {
@@ -271,7 +272,8 @@ def show_status(
             "Spent": _describe_spending(status, parameters) if pool.replay_test else None,
             "Deferred": _describe_deferred_pay(status, header, parameters.reward_unit),
             "Lost in restores": ", ".join(f"rounds {a}-{b}" for a, b in status.lost_rounds) or None,
-            "Held-out data": f"{status.remaining_round_count:,} rounds left",
+            "Held-out data": f"{status.remaining_round_count:,} rounds left"
+            + (", and then reused" if parameters.reuse_held_out else ""),
             "Storage nodes": f"{node_count - len(down_nodes)} of {node_count} up",
             "Storage down": ", ".join(down_nodes) or None,
             "Storage slow": ", ".join(status.slow_storage_nodes) or None,

@@ -17,6 +17,7 @@ from hearthline.coordinator.pool_api import read_signed_header
 from hearthline.coordinator.storage_probes import is_blob_lost
 from hearthline.coordinator.timing import VALIDATOR_LAUNCH_TIMEOUT_S
 from hearthline.coordinator.validator_api import fetch_validator_states
+from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.registry import OpenTask, TaskRegistry
@@ -26,7 +27,7 @@ from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.records import Phase, RoundHeader, Status
-from hearthline.protocol.scoring.explanations import describe_fallback
+from hearthline.protocol.scoring.explanations import describe_absent_workers, describe_fallback
 from hearthline.protocol.scoring.rules import list_scoring_warnings
 from hearthline.protocol.site_risks import list_site_warnings
 from hearthline.timing import LOG_TIMEOUT_S
@@ -74,7 +75,7 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
             alerts.append(Alert("warning", f"Pay is waiting: {status.audit_warning}."))
         alerts += [Alert("warning", text) for text in _list_site_warnings(coordinator, states)]
         if header := await _read_last_header(coordinator):
-            texts = (describe_fallback(header), _describe_absent_workers(header, status))
+            texts = (describe_fallback(header), describe_absent_workers(header, status))
             alerts += [Alert("warning", text) for text in texts if text]
         if keys := sorted(states.starting):
             text = _describe_validators(keys, len(machine.pool.stakes), "are starting")
@@ -109,16 +110,6 @@ async def _read_last_header(coordinator: Coordinator) -> RoundHeader | None:
                 number = coordinator.replica.machine.pool.final_round_number
                 return (await read_signed_header(coordinator, number))[0]
     return None
-
-
-def _describe_absent_workers(header: RoundHeader, status: Status) -> str | None:
-    has_reveals = header.reveal_count or (status.phase is not Phase.FINAL and status.reveal_count)
-    if has_reveals or status.stop_reason:
-        return None
-    return (
-        f"No worker revealed an update in round {header.round_number}, so the model does not "
-        "learn. Start one with `hearthline worker`."
-    )
 
 
 def _list_disconnected_validators(
@@ -210,7 +201,8 @@ def _describe_delay(
     if disconnected_keys and 2 * len(disconnected_keys) >= count:
         amounts = {"pending": status.pending_amount, "deferred": status.deferred_amount}
         for name in filter(amounts.get, amounts):
-            yield f"The audits of {amounts[name]:,} in {name} pay are waiting for validators."
+            amount = format_amount(amounts[name], machine.parameters.reward_unit)
+            yield f"The audits of {amount} in {name} pay are waiting for validators."
     if status.is_overdue:
         yield "Remove the cause, or end the round unpaid with `hearthline pool abandon-round`."
 

@@ -32,7 +32,7 @@ class _Header(msgspec.Struct):
 
 @ENDPOINTS.add_endpoint("GET", "/v1/round-overhead", int | None)
 async def get_round_overhead_ms(coordinator: Coordinator) -> msgspec.Raw:
-    """Get the mean milliseconds by which the latest trained rounds exceeded their two windows.
+    """Get the mean milliseconds by which a round like the latest ones exceeds the current windows.
 
     It is negative if they closed early. Pauses do not count. It is null if none of the last 20
     rounds had an update.
@@ -40,14 +40,31 @@ async def get_round_overhead_ms(coordinator: Coordinator) -> msgspec.Raw:
     await coordinator.reader.wait_for_barrier()
     replica = coordinator.replica
     number = await replica.database.run_query(read_last_round_number)
+    parameters = replica.machine.parameters
+    windows_ms = parameters.commit_window_ms + parameters.reveal_window_ms
 
     async def encode_overhead() -> msgspec.Raw:
-        return msgspec.Raw(msgspec.json.encode(await _measure_overhead_ms(replica, number)))
+        overhead_ms = await _measure_overhead_ms(replica, number, windows_ms)
+        return msgspec.Raw(msgspec.json.encode(overhead_ms))
 
-    return await coordinator.response_cache.get_value(("overhead", number), encode_overhead)
+    cache_key = ("overhead", number, windows_ms)
+    return await coordinator.response_cache.get_value(cache_key, encode_overhead)
 
 
-async def _measure_overhead_ms(replica: Replica, number: int) -> int | None:
+def compute_overhead_ms(
+    length_ms: int, deadline_ms: int, windows_ms: int, current_windows_ms: int
+) -> int:
+    """Return by how much a round of `length_ms` would exceed `current_windows_ms`.
+
+    Its reveal deadline came `deadline_ms` after its opening. If that is less than its `windows_ms`,
+    it closed early, and other windows change its length only if they end sooner.
+    """
+    if deadline_ms >= windows_ms:
+        return length_ms - windows_ms
+    return length_ms - max(deadline_ms, current_windows_ms)
+
+
+async def _measure_overhead_ms(replica: Replica, number: int, current_ms: int) -> int | None:
     overheads_ms, next_opened_ms = [], 0
     for _ in range(_ROUND_COUNT):
         metadata = await replica.archive.get_metadata(number) if number else None
@@ -61,7 +78,9 @@ async def _measure_overhead_ms(replica: Replica, number: int) -> int | None:
             gap_ms = next_opened_ms - timeline_ms["final"]
             end_ms = next_opened_ms if 0 < gap_ms <= 1000 * LOG_TIMEOUT_S else timeline_ms["final"]
             windows_ms = windows.commit_window_ms + windows.reveal_window_ms
-            overheads_ms.append(end_ms - timeline_ms["opened"] - windows_ms)
+            length_ms = end_ms - timeline_ms["opened"]
+            deadline_ms = timeline_ms.get("reveal_deadline", end_ms) - timeline_ms["opened"]
+            overheads_ms.append(compute_overhead_ms(length_ms, deadline_ms, windows_ms, current_ms))
         next_opened_ms = timeline_ms["opened"]
         number = await replica.database.run_query(read_last_round_number, number - 1)
     return round(mean(overheads_ms)) if overheads_ms else None

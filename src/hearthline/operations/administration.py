@@ -21,6 +21,7 @@ from hearthline.pool.config_editing import (
 )
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol import entries
+from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import StorageNode
@@ -37,6 +38,7 @@ class Forecast(msgspec.Struct, frozen=True):
     remaining_s: int
     round_s: float
     is_measured: bool  # False: `round_s` is only the two windows
+    reuses_batches: bool = False  # once the unused ones run out
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -78,7 +80,8 @@ def compute_forecast(
     """Return the forecast for `round_count` rounds that exceed their windows by `overhead_ms`."""
     round_ms = parameters.commit_window_ms + parameters.reveal_window_ms + (overhead_ms or 0)
     remaining_s = round_count * round_ms // 1000
-    return Forecast(round_count, remaining_s, round_ms / 1000, overhead_ms is not None)
+    is_measured, may_reuse = overhead_ms is not None, parameters.reuse_held_out
+    return Forecast(round_count, remaining_s, round_ms / 1000, is_measured, may_reuse)
 
 
 async def set_paused(connection: PoolClients, is_paused: bool, *, wait: bool = False) -> Status:
@@ -191,7 +194,8 @@ def check_new_parameters(previous: Parameters, parameters: Parameters) -> None:
     reward, budget = parameters.round_reward, parameters.total_budget
     if reward != previous.round_reward and 0 < budget < reward:
         raise HearthlineError(
-            f"round_reward ({reward:,}) exceeds total_budget ({budget:,}); lower it, or raise both"
+            f"round_reward ({format_amount(reward, parameters.reward_unit)}) exceeds total_budget "
+            f"({budget:,}); lower it, or raise both"
         )
 
 

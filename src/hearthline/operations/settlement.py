@@ -17,6 +17,7 @@ from hearthline.pool.settlement_files import (
     find_last_settlement_file,
     get_settlement_path,
 )
+from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.entries import RecordSettlement
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.ledger.settlements import (
@@ -159,15 +160,17 @@ async def _log_settlement(connection: PoolClients, entry: RecordSettlement) -> b
 
 async def _check_budget(connection: PoolClients, history: SettlementHistory) -> None:
     """Raise if a restored pool owes rewards whose budget has been paid out for lost rounds."""
-    budget = (await connection.coordinator.get_parameters()).total_budget
+    parameters = await connection.coordinator.get_parameters()
+    budget, unit = parameters.total_budget, parameters.reward_unit
     amount = history.payable_amount + sum(item.total_amount for item in history.settlements)
     status = await connection.coordinator.get_status()
     if any(item.is_paid for item in history.settlements):
         amount = max(amount, status.spent_amount)  # after a restore, it may list only some exports
     if 0 < budget < amount and status.lost_rounds:
         raise HearthlineError(
-            f"the restored pool has paid or owes up to {amount}, more than total_budget "
-            f"({budget}); no new payment was recorded. To pay the rest, raise total_budget"
+            f"the restored pool has paid or owes up to {format_amount(amount, unit)}, more than "
+            f"total_budget ({budget:,}); no new payment was recorded. To pay the rest, raise "
+            "total_budget"
         )
 
 

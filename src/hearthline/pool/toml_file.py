@@ -45,8 +45,15 @@ def explain_validation_error(error: msgspec.ValidationError, struct_type: type[A
         if names and names[0] == unknown[1]:
             return f"{message}; move it to the table that defines it"
         return f"{message}; rename it to `{names[0]}`" if names else f"{message}; remove it"
-    if message.startswith("Expected `int`, got `str`"):
+    if message.startswith(("Expected `int`, got `str`", "Expected `int`, got `float`")):
         return f"{message}; write only digits, without quotes, commas or a unit"
+    if message.startswith("Expected `bool`"):
+        return f"{message}; write true or false"
+    if message.endswith("reward_unit`"):
+        return (
+            "`reward_unit` must be a name such as micro-USD, of 2 to 32 letters, digits and inner "
+            "spaces or ._/- that starts with a letter"
+        )
     return message
 
 

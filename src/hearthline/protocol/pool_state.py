@@ -212,9 +212,13 @@ class PoolState(msgspec.Struct, kw_only=True):
         """Return why the next round cannot train, if it cannot."""
         batch_count = sum(item.held_out_batch_count for item in self.data if not item.is_withdrawn)
         can_reuse = self.parameters.reuse_held_out and batch_count >= self.batches_per_round
-        if not (self.remaining_round_count or can_reuse) or not count_training_sequences(self.data):
+        has_training_data = count_training_sequences(self.data) > 0
+        if not (self.remaining_round_count or can_reuse) or not has_training_data:
             if sum(self.count_unused_batches()) >= self.batches_per_round:
                 return "the added data has no unused held-out batch; add more data, or withdraw it"
+            is_replayed = self.parameters.training.mode == "replayed"
+            if is_replayed and has_training_data and batch_count >= self.batches_per_round:
+                return "no unused held-out batch is left; add data, or set reuse_held_out=true"
             return "no unused held-out batch or no training data is left; add data to continue"
         return self.progress.get_stop_reason(self.parameters)
 
@@ -453,7 +457,7 @@ class PoolState(msgspec.Struct, kw_only=True):
             message = f"deposit ID {entry.deposit_id!r} is already recorded for {owner}"
             return Refusal(ErrorCode.MALFORMED, f"{message}; a new deposit needs a new ID")
         stake = self.stakes.get(entry.key, Stake(0, 0))
-        if refusal := check_deposit(stake, entry, self.parameters.minimum_stake):
+        if refusal := check_deposit(stake, entry, self.parameters):
             return refusal
         self.deposit_ids.append(entry.deposit_id)
         self.deposit_keys[entry.deposit_id] = entry.key

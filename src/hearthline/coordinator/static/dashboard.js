@@ -113,7 +113,7 @@ function renderStatus({ pool, jobs, status, totals, opening }) {
     "Storage nodes up": `${nodeCount - status.down_storage_nodes.length} of ${nodeCount}`,
     "Slow storage nodes": status.slow_storage_nodes?.join(", ") || null,
     "Congested storage nodes": status.congested_storage_nodes?.join(", ") || null,
-    "Rounds of data left": status.remaining_round_count,
+    [state.parameters.reuse_held_out ? "Rounds until data is reused" : "Rounds of data left"]: status.remaining_round_count,
   }));
   const budget = totals.total_budget;
   setContent("amounts", ...createDefinitions({

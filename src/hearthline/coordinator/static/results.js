@@ -75,9 +75,10 @@ function explainConviction(conviction) {
   return `reported ${differences.join(", ")} for ${subject}`;
 }
 
-function explainUnpaidWork(result) {
+function explainUnpaidWork(result, header) {
   if (result.valid_report_count) return "the pool's budget left nothing for this round";
-  return result.missed_seat_count ? "none of its answers arrived in time" : "no task that drew it was finished";
+  if (result.missed_seat_count) return "none of its answers arrived in time";
+  return header.reveal_count === 0 ? "the round had no update to score" : "no task that drew it was finished";
 }
 
 export function describeValidator(result, updateKeys, header) {
@@ -85,7 +86,7 @@ export function describeValidator(result, updateKeys, header) {
     return `${result.token_count ? "reported" : "sent no report"} before the round was abandoned`;
   }
   const work = `${result.valid_report_count} answers counted, ${result.missed_seat_count} missed`;
-  if (!result.conviction) return result.reward ? work : `${work}; unpaid, because ${explainUnpaidWork(result)}`;
+  if (!result.conviction) return result.reward ? work : `${work}; unpaid, because ${explainUnpaidWork(result, header)}`;
   const penalty = result.slashed ? `lost ${formatValue(result.slashed)} of its stake` : "unpaid";
   const reason = explainConviction(result.conviction).replace(UPDATE_PATTERN, (text, index) =>
     (index in updateKeys ? `the update of worker ${updateKeys[index]}` : text));

@@ -2,7 +2,7 @@
 
 from msgspec.structs import replace
 
-from hearthline.protocol.records import RoundHeader, UpdateResult
+from hearthline.protocol.records import Phase, RoundHeader, Status, UpdateResult
 from hearthline.protocol.scoring.credit import NOISE_RATIO, compute_min_excess
 from hearthline.protocol.scoring.decisions import DeferralReason, FallbackReason, NoWeightReason
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ScoringRules, ZeroReason
@@ -148,3 +148,14 @@ def explain_result(result: UpdateResult, header: RoundHeader, rules: ScoringRule
     if result.no_weight_reason is NoWeightReason.FALLBACK and header.fallback_reason:
         sentences.append(explain_fallback(header.fallback_reason))
     return " ".join(sentences)
+
+
+def describe_absent_workers(header: RoundHeader, status: Status) -> str | None:
+    """Return a warning if no worker has revealed since before the final round of `header`."""
+    has_reveals = header.reveal_count or (status.phase is not Phase.FINAL and status.reveal_count)
+    if has_reveals or status.stop_reason:
+        return None
+    return (
+        f"No worker revealed an update in round {header.round_number}, so the model does not "
+        "learn. Start one with `hearthline worker`."
+    )

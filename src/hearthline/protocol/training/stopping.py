@@ -4,6 +4,7 @@ from collections.abc import Iterable
 
 import msgspec
 
+from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader
@@ -88,13 +89,14 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
         if budget and budget - committed_amount < expected_payout:
             reserves = {"refunds": self.reserved_amount, "deferred pay": self.claimed_amount}
             reserve = "".join(
-                f"{amount:,} is reserved for {name}, "
+                f"{format_amount(amount, parameters.reward_unit)} is reserved for {name}, "
                 for name, amount in reserves.items()
                 if amount
             )
             outlook = "; training resumes if audits free enough" if reserve else ""
+            spent = format_amount(self.spent_amount, parameters.reward_unit)
             return (
-                f"{self.spent_amount:,} of total_budget ({budget:,}) is spent, {reserve}and "
+                f"{spent} of total_budget ({budget:,}) is spent, {reserve}and "
                 f"the rest does not pay for another round{outlook}; raise total_budget to continue"
             )
         if 0 < parameters.max_rounds <= self.trained_round_count:
