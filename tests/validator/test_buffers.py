@@ -27,6 +27,17 @@ async def test_removed_buffer_makes_room_in_memory(tmp_path):
         assert await store.get_buffer(key) is None
 
 
+async def test_only_the_latest_measured_updates_are_kept(tmp_path, monkeypatch):
+    monkeypatch.setattr("hearthline.validator.downloads.MAX_RETAINED_SIZE", 12)
+    store, storage = BufferStore(tmp_path), AsyncMock()
+    storage.fetch_blob.return_value = b"values"
+    downloads, blobs = Downloads(storage, store), [BlobRef(digit * 64, 6) for digit in "012"]
+    for blob in blobs:
+        await downloads.fetch_update(blob)
+        downloads.retire_update(blob)
+    assert [await store.get_buffer(blob.digest) for blob in blobs] == [None, b"values", b"values"]
+
+
 @pytest.mark.parametrize("fault", ["changed byte", "full disk"])
 async def test_update_is_downloaded_again_after_a_disk_fault(tmp_path, monkeypatch, fault):
     monkeypatch.setattr("hearthline.validator.buffers.MEMORY_LIMIT", 0)

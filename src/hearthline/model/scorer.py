@@ -41,7 +41,9 @@ def compute_gain_gradient(network: Network, adapter: Adapter, tokens: Tokens) ->
     """Return the gradient of the loss per stored token, which is the mean of the rows'."""
     share = count_targets(tokens) / tokens[:, 1:].size
     with network.bound_normalization():
-        return network.compute_gradient(adapter, tokens) * np.float32(share)
+        gradient = network.compute_gradient(adapter, tokens)
+    gradient *= np.float32(share)
+    return gradient
 
 
 def compute_row_gradients(

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from collections import deque
 from collections.abc import Awaitable, Callable
 from functools import partial
 
@@ -14,6 +15,8 @@ from hearthline.validator.buffers import BufferStore
 from hearthline.validator.read_batches import ReadBatches
 
 MAX_CONCURRENT_DOWNLOADS = 32  # only bounds memory: a burst needs about 4 on warm connections
+# Of measured updates. Only the repeated row checks of the last wave have no time for a download.
+MAX_RETAINED_SIZE = 2**29
 
 
 class Downloads:
@@ -22,6 +25,8 @@ class Downloads:
     def __init__(self, storage: StorageClient, buffers: BufferStore) -> None:
         self._storage = storage
         self._buffers = buffers
+        self._retained: deque[BlobRef] = deque()
+        self._retained_size = 0
         self.batches: ReadBatches | None = None  # set if a round has enough updates to fill them
         self._semaphore = asyncio.Semaphore(MAX_CONCURRENT_DOWNLOADS)
 
@@ -63,6 +68,14 @@ class Downloads:
             with contextlib.suppress(OSError):
                 if data := await self.batches.fetch_blob(blob, is_urgent=is_urgent):
                     await self._buffers.add_buffer(blob.digest, data)
+
+    def retire_update(self, blob: BlobRef) -> None:
+        """Keep the measured `blob` only until MAX_RETAINED_SIZE later bytes have been measured."""
+        self._retained.append(blob)
+        self._retained_size += blob.size
+        while self._retained_size > MAX_RETAINED_SIZE:
+            self.release_update(oldest := self._retained.popleft())
+            self._retained_size -= oldest.size
 
     def release_update(self, blob: BlobRef) -> None:
         """Stop keeping `blob`."""

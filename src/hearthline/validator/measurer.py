@@ -250,6 +250,7 @@ class Measurer:
             self._group.create_task(self._score_batches())
             row = await result
         self._rows_by_file[update.shard, update.measured_blob.digest] = row
+        self._downloads.retire_update(update.measured_blob)
         file.append_row(key, row)
         return row
 
