@@ -99,6 +99,7 @@ The code that these entries name is in commit 93f4bf7 or earlier.
 - [Pinned kernels against a tolerance](pinned-kernels.md)
 - [The pooled score, its evidence and its pay](pooled-score.md)
 - [Readers per update, waves and range sums](readers.md)
+- [Folded previews, and a validator's CPU and memory](previews.md)
 - [Replicas that disagree, and the database of version 1](replica-agreement.md)
 - [One stamp per reveal, and three copies before its receipt](reveal-stamps.md)
 - [Fetching single training rows](row-fetches.md)

@@ -135,7 +135,7 @@ class ValidatorLoad:
         self._buffer_size = read_size + min(gradients_size, MAX_PRECOMPUTED_SIZE)
         slice_tokens = pass_count * evidence.slice_sequence_count * evidence.slice_length
         self._pass_s = slice_tokens / spec.batch_token_count * parameters.evaluation_time_ms / 1000
-        self._cpu_s = count * size * rates.VALIDATOR_CPU_S_PER_BYTE
+        self._cpu_s = read_size * rates.VALIDATOR_CPU_S_PER_BYTE
         self.check_s = self._cpu_s / deployment.validator_core_count
         link_s = self.download_size / parameters.validator_bytes_per_s
         self._link_backlog_s = compute_backlog_s(link_s, parameters)

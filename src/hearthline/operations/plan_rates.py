@@ -7,7 +7,7 @@ STORAGE_CPU_S_PER_READ_BYTE = 0.86e-9
 PREVIEW_CPU_S_PER_BYTE = 1.5e-9  # of the update
 
 # benchmarks.validator_burst; without the model pass, which `evaluation_time_ms` describes
-VALIDATOR_CPU_S_PER_BYTE = 6.8e-9  # of the update
+VALIDATOR_CPU_S_PER_BYTE = 6.8e-9  # that it reads
 
 # benchmarks.coordinator_load with --storage-nodes; each process is a node of the log
 COORDINATOR_CORES_PER_STORAGE_PROCESS = 0.0015  # of all together, for heartbeats and streams

@@ -15,7 +15,7 @@ MAX_ROW_MARGIN_PERCENT = 13  # about a quarter of the excess that the shard test
 CHUNK_LENGTH = 2**18  # values that are encoded at once
 GROUP_LENGTH = 64  # values that share a scale
 
-# The error of a folded gain then stays below that of the held-out batches (journal/previews.md).
+# The error of a folded gain is then about that of the held-out batches (journal/previews.md).
 _MAX_FOLDED_ROW_COUNT = 20
 _MARGIN_FACTOR = 2400  # eight standard errors, in percent
 _MIN_LIMITED_VALUE_COUNT = 8_000_000  # with fewer, a rounded preview is not worth a short shard
