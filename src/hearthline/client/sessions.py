@@ -1,5 +1,6 @@
 """HTTP sessions, credentials and error responses that all clients share."""
 
+import asyncio
 import logging
 import socket
 import sys
@@ -16,7 +17,7 @@ from hearthline.client.connector import PersistentConnector, PersistentResponse
 from hearthline.pool.config import is_loopback_url
 from hearthline.pool.tls import create_client_context
 from hearthline.protocol.errors import ErrorCode, HearthlineError, Refusal, RefusedError
-from hearthline.timing import IDLE_CONNECTION_TIMEOUT_S, REQUEST_TIMEOUT_S
+from hearthline.timing import IDLE_CONNECTION_TIMEOUT_S, REQUEST_TIMEOUT_S, STALL_TIMEOUT_S
 
 if sys.platform == "darwin":
     _TCP_KEEPIDLE = socket.TCP_KEEPALIVE
@@ -111,6 +112,17 @@ async def is_node_running(session: aiohttp.ClientSession, url: str) -> bool:
             return response.content_type == "application/json"  # unlike a proxy's error
     except (aiohttp.ClientError, OSError):
         return False
+
+
+async def is_port_open(url: str) -> bool:
+    """Return whether the host of `url` accepts TCP. That needs no CPU time of its process."""
+    try:
+        async with asyncio.timeout(STALL_TIMEOUT_S):
+            _, writer = await asyncio.open_connection(URL(url).host, URL(url).port)
+    except OSError:
+        return False
+    writer.close()
+    return True
 
 
 async def read_response(response: aiohttp.ClientResponse) -> bytes:

@@ -34,7 +34,7 @@ from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
-from hearthline.timing import ABANDON_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S, POLL_INTERVAL_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
 REPORTS_CONTENT_TYPE = "application/x-ndjson"
 
@@ -49,6 +49,7 @@ _SEARCH_POLICY = FailoverPolicy(  # a further node is probed after four stall ti
 _REPORT_INTERVAL_SHARE = 0.5  # of the least probe interval
 _MAX_FAST_ROTATION_COUNT = 4
 _MAX_REDIRECT_COUNT = 4
+_MAX_ONE_FLIGHT_SIZE = 2**17  # such an update arrives before a node could redirect it
 _MAX_CORRUPTION_COUNT = 2
 _MAX_TRACE_LENGTH = 16
 _SERVER_TIMING_PATTERN = re.compile(r"(\w{1,20});dur=([0-9]{1,9})")
@@ -133,6 +134,8 @@ class RevealUpload:
         self._transfer_count = self._corruption_count = 0
         self._connection_error_count = self._duplicate_count = self._disconnected_count = 0
         self._probe_latency_s = 0.0
+        self._redirecting_name = ""  # the first node that was overloaded; its connection is open
+        self._may_redirect = True
         self._comparisons: set[str | None] = set()  # their causes: a node without the log, or None
 
     async def obtain_receipt(self) -> Signed[Receipt]:
@@ -177,7 +180,7 @@ class RevealUpload:
         # Only one duplicate may be refused: the node that has the bytes may never log them.
         if is_duplicate and self._duplicate_count == 1:
             query = f"may_redirect=true&max_backlog_ms={MAX_DUPLICATE_BACKLOG_MS}"
-        elif not is_duplicate and count <= min(_MAX_REDIRECT_COUNT, len(self._names) - 1):
+        elif not is_duplicate and self._allows_redirect(transfer):
             query = "may_redirect=true"
             # On a congested network, each move can take half of the time for a failover.
             if (
@@ -192,6 +195,14 @@ class RevealUpload:
             self._timely_transfers.append(transfer)
         self._transfers[asyncio.create_task(self._send_data(transfer, query))] = transfer
 
+    def _allows_redirect(self, transfer: _Transfer) -> bool:
+        """A redirect leaves no stamp, and in an overload the next handshake can take seconds."""
+        is_urgent = -math.inf < self._send_by_s <= transfer.start_s
+        if is_urgent and len(self._data) <= _MAX_ONE_FLIGHT_SIZE:
+            return False
+        max_count = min(_MAX_REDIRECT_COUNT, len(self._names) - 1)
+        return self._may_redirect and self._transfer_count <= max_count
+
     def _finish_transfer(self, task: asyncio.Task[Signed[Receipt]]) -> Signed[Receipt] | None:
         name = self._transfers.pop(task).name
         try:
@@ -202,6 +213,8 @@ class RevealUpload:
                 self._corruption_count += 1  # the bytes may have changed in transit
             elif not error.code.is_retryable and error.code is not ErrorCode.NOT_FOUND:
                 raise
+            if error.code is ErrorCode.OVERLOADED:
+                self._redirecting_name = self._redirecting_name or name
             self.last_refusal = error.refusal
             self._record_event(name, error.code)
         except REQUEST_ERRORS as error:
@@ -221,17 +234,34 @@ class RevealUpload:
             self._names.appendleft(name)
 
     async def _wait_for_replacement(self) -> None:
-        """Wait for a further fault, and then for a node that answers, which becomes the next."""
+        """Wait for a further fault, and then for a node that answers, which becomes the next.
+
+        If a redirect has led to no connection, the next is the overloaded node.
+        """
 
         async def reach_node(request: NodeRequest) -> str:
             await self._fetch_state(request.name)
             return request.name
 
+        if self._redirecting_name and self._may_redirect and not await self._wait_for_connection():
+            self._may_redirect = False
+            self._names.rotate(-self._names.index(self._redirecting_name))
+            return
         await self._wait_for_fault()
         search = FailoverOperation(self._names, reach_node, _SEARCH_POLICY, NodeHealth())
         with contextlib.suppress(RefusedError):  # the transfer reports it
             name, *_ = await search.collect_results("the reveal")
             self._names.rotate(-self._names.index(name))
+
+    async def _wait_for_connection(self) -> bool:
+        """Return whether a transfer sends bytes within a third of the time until the deadline."""
+        timeout_s = min((self._deadline_s - time.monotonic()) / 3, RESEND_TIMEOUT_S)
+        end_s = time.monotonic() + max(timeout_s, STALL_TIMEOUT_S)
+        while not any(transfer.sent_size for transfer in self._transfers.values()):
+            if time.monotonic() > end_s:
+                return False
+            await asyncio.sleep(POLL_INTERVAL_S)
+        return True
 
     async def _wait_for_fault(self) -> None:
         """Return when another node should be tried. Of several transfers, keep the best."""

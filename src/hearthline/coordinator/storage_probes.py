@@ -9,8 +9,8 @@ from contextlib import suppress
 from http import HTTPStatus
 
 import aiohttp
-from yarl import URL
 
+from hearthline.client.sessions import is_port_open
 from hearthline.client.wire import POOL_HEADER
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.timing import PROBE_INTERVAL_S
@@ -19,7 +19,6 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.placement import Placement
 from hearthline.protocol.records import Phase
-from hearthline.timing import STALL_TIMEOUT_S
 
 PROBE_TIMEOUT = aiohttp.ClientTimeout(total=2 * PROBE_INTERVAL_S)
 MAX_CONCURRENT_PROBES = 8  # over HTTP; all nodes look silent when the coordinators are overloaded
@@ -54,10 +53,7 @@ async def has_node_stopped(
 ) -> bool:
     """Return whether the port of `url` accepts no connection, or its proxy reaches no node."""
     for _ in range(CONNECTION_ATTEMPT_COUNT):
-        with suppress(OSError):
-            async with asyncio.timeout(STALL_TIMEOUT_S):  # without TLS, which needs the process
-                _, writer = await asyncio.open_connection(URL(url).host, URL(url).port)
-            writer.close()
+        if await is_port_open(url):
             break
     else:
         return True

@@ -131,7 +131,11 @@ class StorageServer:
         self._copier = copier = RevealCopier(context, replicator, transfers)
         self._reveals = RevealReceiver(context, copier, self._heartbeats, ingress, previews)
         self._orphans = OrphanMonitor(
-            context, self._heartbeats, self._reveals.get_stamp, self._reveals.adopt_reveal
+            context,
+            self._heartbeats,
+            self._reveals.get_stamp,
+            self._reveals.adopt_reveal,
+            copier.is_overloaded,
         )
         self._sender = BlobSender(context, transfers, relay, previews, bucket)
         self._means = MeanSender(context, relay, self._sender)
@@ -139,7 +143,7 @@ class StorageServer:
         self._links = LinkMonitor(context, self._heartbeats, ingress.get_rate)
         self._sums = SumReceiver(context, transfers)
         self._models = ModelBuilder(context, relay, replicator)
-        self._repairer = Repairer(context, replicator)
+        self._repairer = Repairer(context, replicator, copier.is_overloaded)
         self._scrubber = Scrubber(context.store, self._repairer)
         self._archiver = Archiver(context, bucket, self._repairer) if bucket else None
         self._log_archive = LogArchiveService(context, bucket, self._round_file)

@@ -15,6 +15,7 @@ from aiohttp import web
 
 from hearthline import service
 from hearthline.client.failover import REQUEST_ERRORS
+from hearthline.client.sessions import is_port_open
 from hearthline.client.wire import STAMP_PATH
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed, compute_digest
 from hearthline.protocol.entries import RevealEntry
@@ -86,7 +87,9 @@ class OrphanMonitor:
         heartbeats: HeartbeatLogger,
         get_stamp: Callable[[RevealKey], Stamp | None],
         adopt_reveal: Callable[[RevealEntry], Coroutine[Any, Any, None]],
+        is_overloaded: Callable[[], bool],
     ) -> None:
+        self._is_overloaded = is_overloaded
         self._context = context
         self._heartbeats = heartbeats
         self._get_stamp = get_stamp
@@ -121,6 +124,12 @@ class OrphanMonitor:
             self._context.start_task(self._watch_receiver(reveals.receiver))
         self._copies[reveals.receiver] += reveals.entries
 
+    async def _shares_overload(self, name: str) -> bool:
+        """Return whether `name` may be as busy as this node. The seal waits for an open port."""
+        peers = self._context.peers
+        is_up = name in peers.urls and name not in peers.health.avoided_names
+        return is_up and self._is_overloaded() and await is_port_open(peers.urls[name])
+
     async def _watch_receiver(self, name: str) -> None:
         context, copies = self._context, self._copies[name]
         while copies:
@@ -135,7 +144,9 @@ class OrphanMonitor:
                     entry for entry in copies[:count] if get_reveal_key(entry.message) in keys
                 ]
             except REQUEST_ERRORS as error:
-                is_only_busy = isinstance(error, TimeoutError) and len(copies) > count
+                is_only_busy = isinstance(error, TimeoutError) and (
+                    len(copies) > count or await self._shares_overload(name)
+                )
                 # In an outage of the log, the receiver is as likely to log them as this node.
                 if self._heartbeats.is_connected and not is_only_busy:
                     context.peers.health.suspect_node(name)

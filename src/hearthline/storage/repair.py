@@ -57,15 +57,18 @@ class Repairer:
     """Restores, moves and expires copies.
 
     From the commit deadline to finality the links belong to the round, so repairs wait unless one
-    more fault could destroy the last copy of a blob.
+    more fault could destroy the last copy of a blob. Even then, a backlog of reveals comes first.
     """
 
-    def __init__(self, context: NodeContext, replicator: Replicator) -> None:
+    def __init__(
+        self, context: NodeContext, replicator: Replicator, is_overloaded: Callable[[], bool]
+    ) -> None:
         self.pending_locations: set[Location] = set()
         # Whether a bucket holds an update, so that a node which lacks it needs no new copy.
         self.is_archived: Callable[[BlobRef, Location], Awaitable[bool]] | None = None
         self._context = context
         self._replicator = replicator
+        self._is_overloaded = is_overloaded
         self._handover = Handover(context)
         self._faulty_names: set[str] = set()  # since all copies were last complete
         self._is_repairing = False
@@ -192,7 +195,7 @@ class Repairer:
         hosts = self._context.peers.placement.hosts
         faulty_hosts = {hosts.get(name, name) for name in self._faulty_names}
         is_high_priority = len(faulty_hosts) >= max(1, self._context.write_quorum - 1)
-        return is_high_priority or self.is_pool_idle()
+        return (is_high_priority and not self._is_overloaded()) or self.is_pool_idle()
 
     def _schedule_repairs(self, predicate: Callable[[Location], bool] = bool) -> None:
         locations = filter(predicate, self._context.store.list_locations())

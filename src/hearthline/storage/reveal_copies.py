@@ -37,7 +37,7 @@ from hearthline.storage.disk import PartialFile
 from hearthline.storage.replication import Replicator, encode_location
 from hearthline.storage.store import Location
 from hearthline.storage.transfers import TransferQueue
-from hearthline.timing import LOG_TIMEOUT_S
+from hearthline.timing import LOG_TIMEOUT_S, STALL_TIMEOUT_S
 
 REVEAL_COPIES_PATH = "/internal/v1/reveals"
 MAX_BATCHED_SIZE = 2**17  # of an update
@@ -111,6 +111,10 @@ class RevealCopier:
     def normal_backlog_s(self) -> float:
         """The age that a backlog reaches without overload: copies share the link, and pause."""
         return _NORMAL_BACKLOG_COUNT * self._context.compute_transfer_s(self._context.update_size)
+
+    def is_overloaded(self) -> bool:
+        """Return whether reveals wait much longer than normal for their first copy."""
+        return self.backlog.age_s > self.normal_backlog_s + STALL_TIMEOUT_S
 
     def start_early_copies(
         self, copies: RevealCopies, file: PartialFile, blob: BlobRef, location: Location
