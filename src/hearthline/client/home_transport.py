@@ -6,7 +6,7 @@ import itertools
 import logging
 import math
 import time
-from collections.abc import AsyncIterator, Awaitable, Callable, Coroutine, Sequence
+from collections.abc import Awaitable, Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
 import aiohttp
@@ -79,6 +79,51 @@ class _RefreshingStorageClient(StorageClient):
             await self._refresh_nodes()
 
 
+class _Polls:
+    """The attempts of one long poll. The first that times out stays: its node may only be busy.
+
+    A worker that closed that connection would wait for a handshake at another node that is as busy.
+    """
+
+    def __init__(self) -> None:
+        self._nodes: dict[asyncio.Task[aiohttp.ClientResponse], StorageNode] = {}
+
+    async def wait_for_response(
+        self, node: StorageNode, poll: Coroutine[Any, Any, aiohttp.ClientResponse], timeout_s: float
+    ) -> tuple[StorageNode, aiohttp.ClientResponse]:
+        """Return the first response, to `poll` or to an earlier one, with its node."""
+        self._nodes[latest := asyncio.create_task(poll)] = node
+        end_s = time.monotonic() + timeout_s
+        while True:
+            done, _ = await asyncio.wait(
+                self._nodes, timeout=end_s - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
+            )
+            if not done:
+                if len(self._nodes) > 1:
+                    self._cancel_poll(latest)
+                raise TimeoutError
+            node = self._nodes.pop(task := done.pop())
+            if task is latest or not task.exception():
+                response = task.result()
+                self.close()
+                return node, response
+
+    def close(self) -> None:
+        """Cancel all attempts."""
+        for task in list(self._nodes):
+            self._cancel_poll(task)
+
+    def _cancel_poll(self, task: asyncio.Task[aiohttp.ClientResponse]) -> None:
+        del self._nodes[task]
+        task.cancel()
+        task.add_done_callback(_close_response)
+
+
+def _close_response(task: asyncio.Task[aiohttp.ClientResponse]) -> None:
+    if not (task.cancelled() or task.exception()):
+        task.result().close()
+
+
 class HomeTransport:
     """Sends every request to the home. Sequential requests therefore share one connection.
 
@@ -144,32 +189,37 @@ class HomeTransport:
         warning_s = time.monotonic() + REPORT_INTERVAL_S
         wait_end_s = time.monotonic() + wait_ms / 1000
         timeout_count = failure_count = 0
-        while True:
-            node = self.list_nodes()[0]
-            factor = timeout_scale * 2 ** min(timeout_count, _MAX_DOUBLING_COUNT)
-            timeout_s = queue_delay_s + factor * NODE_TIMEOUT_S + 2 * self.overload_delay_s
-            wait_s = max(0.0, wait_end_s - time.monotonic())
-            try:
-                request = self._fetch_body(node, path, body, wait_s, timeout_s, None, body_started)
-                return decode(await request)
-            except REQUEST_ERRORS as error:
-                if not _is_fault_of_node(error):
-                    raise
-                if time.monotonic() >= warning_s:
-                    warning_s = time.monotonic() + REPORT_INTERVAL_S
-                    _logger.warning("retrying after %s failed: %s", node.url, describe_error(error))
-                has_timed_out = isinstance(error, TimeoutError)
-            self._nodes.sort(key=node.__eq__)
-            if not has_timed_out:
-                await asyncio.sleep(compute_backoff_s(failure_count))
-            elif wait_ms and not timeout_count:  # the whole site may be silent
-                remote_nodes = (item for item in self.list_nodes() if item.site != node.site)
-                self._nodes.sort(key=next(remote_nodes, self._nodes[0]).__ne__)
-            timeout_count, failure_count = timeout_count + has_timed_out, failure_count + 1
-            if failure_count % len(self._nodes) == 0:
-                if has_fallback:
-                    raise RefusedError(ErrorCode.UNAVAILABLE, "no storage node answers")
-                await self._refresh_nodes()
+        with contextlib.closing(_Polls()) if wait_ms else contextlib.nullcontext() as polls:
+            while True:
+                node = self.list_nodes()[0]
+                factor = timeout_scale * 2 ** min(timeout_count, _MAX_DOUBLING_COUNT)
+                timeout_s = queue_delay_s + factor * NODE_TIMEOUT_S + 2 * self.overload_delay_s
+                wait_s = max(0.0, wait_end_s - time.monotonic())
+                try:
+                    request = self._fetch_body(
+                        node, path, body, wait_s, timeout_s, None, body_started, polls
+                    )
+                    return decode(await request)
+                except REQUEST_ERRORS as error:
+                    if not _is_fault_of_node(error):
+                        raise
+                    if time.monotonic() >= warning_s:
+                        warning_s = time.monotonic() + REPORT_INTERVAL_S
+                        _logger.warning(
+                            "retrying after %s failed: %s", node.url, describe_error(error)
+                        )
+                    has_timed_out = isinstance(error, TimeoutError)
+                self._nodes.sort(key=node.__eq__)
+                if not has_timed_out:
+                    await asyncio.sleep(compute_backoff_s(failure_count))
+                elif wait_ms and not timeout_count:  # the whole site may be silent
+                    remote_nodes = (item for item in self.list_nodes() if item.site != node.site)
+                    self._nodes.sort(key=next(remote_nodes, self._nodes[0]).__ne__)
+                timeout_count, failure_count = timeout_count + has_timed_out, failure_count + 1
+                if failure_count % len(self._nodes) == 0:
+                    if has_fallback:
+                        raise RefusedError(ErrorCode.UNAVAILABLE, "no storage node answers")
+                    await self._refresh_nodes()
 
     async def _refresh_nodes(self) -> None:
         """Ask a coordinator for the nodes, since the operator may have moved them all."""
@@ -260,9 +310,18 @@ class HomeTransport:
         timeout_s: float,
         connect_timeout_s: float | None = None,
         body_started: asyncio.Event | None = None,
+        polls: _Polls | None = None,
     ) -> bytes:
-        request = self._open_response(node, path, body, wait_s, timeout_s, connect_timeout_s)
-        async with request as response:
+        if polls is None:
+            response = await self._open_response(
+                node, path, body, wait_s, timeout_s, connect_timeout_s
+            )
+        else:
+            poll = self._open_response(node, path, body, wait_s, timeout_s + ABANDON_TIMEOUT_S)
+            winner, response = await polls.wait_for_response(node, poll, wait_s + timeout_s)
+            if winner != node:
+                self.set_home((node := winner).name)
+        async with response:
             if response.content.is_eof():
                 return await response.read()
             if body_started is not None:
@@ -287,7 +346,7 @@ class HomeTransport:
             data, wait_s = b"", 0.0
             while not data:  # a long poll has expired
                 request = self._open_response(nodes[attempt.name], path, body, wait_s, timeout_s)
-                async with request as other_response:
+                async with await request as other_response:
                     data, wait_s = await _read_body(attempt, other_response, timeout_s), timeout_s
             return data
 
@@ -315,7 +374,6 @@ class HomeTransport:
             raise result
         return result
 
-    @contextlib.asynccontextmanager
     async def _open_response(
         self,
         node: StorageNode,
@@ -324,7 +382,7 @@ class HomeTransport:
         wait_s: float,
         timeout_s: float,
         connect_timeout_s: float | None = None,
-    ) -> AsyncIterator[aiohttp.ClientResponse]:
+    ) -> aiohttp.ClientResponse:
         if wait_s:
             path += f"{'&' if '?' in path else '?'}wait_ms={round(1000 * wait_s)}"
         request = self._session.request(
@@ -335,14 +393,15 @@ class HomeTransport:
             read_bufsize=CHUNK_SIZE,
         )
         due_s = time.monotonic() + wait_s + STALL_TIMEOUT_S
-        async with asyncio.timeout(wait_s + timeout_s) as scope, request as response:
+        async with asyncio.timeout(wait_s + timeout_s):
+            response = await request
             if body is None:
                 delay_s = min(time.monotonic() - due_s, RESEND_TIMEOUT_S)
                 self.overload_delay_s = max(delay_s, self.overload_delay_s / 2)
             if not response.ok:
-                await read_response(response)
-            scope.reschedule(None)
-            yield response
+                async with response:
+                    await read_response(response)
+            return response
 
 
 async def _read_body(
