@@ -68,7 +68,7 @@ A client therefore no longer computes the likeliest model during the vote. It ho
 
 ## On 105 machines
 
-One round had [a bug](bugs/sum-task-without-inputs.md) that cost about 3 s between the scores and the leaf sums. From the last leaf sum on:
+One round had [a bug](bugs/sum-task-without-inputs.md) that cost an estimated 2.5 s between the scores and the leaf sums. From the last leaf sum on:
 
 | Step | Seconds | Where they go |
 |---|---|---|
@@ -78,6 +78,25 @@ One round had [a bug](bugs/sum-task-without-inputs.md) that cost about 3 s betwe
 | 99% of the workers hold the model, from the logged mean | 3.5 | **Processors.** The machines are 87% busy; a key costs 18 ms in its own process, 5 in storage, and about 10 in the tunnels. |
 
 So delivery, not the vote, ends the round where 200 workers share a machine: it needs about 2 s of all cores. The lazy and compiled unpacking came after this run.
+
+With 480 updates of 40 MB on 12 shared machines (dfe6afa8), the seal came at 23.9 s, and **99% of the workers held the model 20.4 s later**, where the simulation has about 8 s to finality.
+A machine carried about 150 MB/s, half of the declared rate, and the sums' transfers had waited behind the reveals: one upload took 17 s. The leaf sums ended 9.8 s after the seal,
+the ranges took 1.3 s, the join 0.8 and the vote 3.5. Delivery took 8.5 s from the mean; 1 GB per machine at that rate needs 7.
+
+## On one machine
+
+`one-machine.toml` on 32 virtual cores, whose host was busy. Every run passed `verify` and the checks. **The goal of 10 s is missed in the worst run.**
+
+| Commit | Commit window, s | Seal | Scored | Mean | Final | 99% of the workers | Timely reveals refused |
+|---|---|---|---|---|---|---|---|
+| 121e1e59 | 177 | 17.0 | 24.9 | 20.9 | 25.0 | 25.3 | 55 |
+| d44eadf5 | 125 | 1.8 | 4.0 | 3.5 | 6.9 | 7.2 | 0 |
+| d44eadf5 | 125 | 11.6 | 13.7 | 12.8 | 18.4 | 18.8 | 11 |
+
+The seal decides. About 100 reveals a second reach four storage nodes, and then three; in the last run, the slowest waited 10 s before their copies. I could not reproduce that with
+`benchmarks.storage_burst` at the same rate, or with a smaller model. From the seal on, each validator evaluates three steps on one thread, at 1.7 s each.
+
+The first run also showed that step 0 was a single job whenever a round had previews, so the last reports waited behind it. Its jobs now follow the adapter's rank.
 
 | Not built, or not kept | Why |
 |---|---|
