@@ -42,3 +42,19 @@ All 19 refused reveals had gone to the failed host. 62 validators crashed on a s
 | 14.4 | 99% hold the model | 200 downloads of the mean per machine |
 
 Machines were 49-66% busy at the peak, so latency now sets the time. From 30 s before the deadline to 7 s after it, a reveal cost 0.44 CPU seconds, against 0.86.
+
+## An eighth of the real size, again
+
+It now fits, with 2 GB to spare, and passes `verify`. **99% of the workers needed 44.3 s**, and healthy nodes refused 18 of 456 reveals.
+
+| Ends at, s | Seal | Scores | Leaf sums | Mean | Step vote | 99% hold the model |
+|---|---|---|---|---|---|---|
+| | 23.9 | 28.4 | 33.8 | 35.8 | 39.3 | 44.3 |
+
+A machine sent at most 150 MB/s, where the storage loop was 60-80% busy and the tunnel took a core. That is half of the link's measured rate, and the burst peaks at about 250.
+Once all nodes lagged, redirects and hedges sent many updates two to four times: a machine sent about 6.4 GB in the 55 s until the seal.
+
+## Full size, with overload control
+
+**Questions.** Do 100,000 workers finish, now that clients wait for a busy node? How much of the storm's seal was the coordinators' handshakes? And does a second
+round, with audits and new colluders, fit the machines? Local runs drain their backlog, but have neither 100 nodes nor the delay between sites.

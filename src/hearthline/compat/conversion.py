@@ -59,6 +59,9 @@ def upgrade_state(state: frozen_state.PoolState) -> PoolState:
     if state.protocol_version < 4:
         state.vesting.convert_version_3(state.final_round_number)
     pool = convert_value(state, PoolState)
+    if state.protocol_version == 1:  # its pool.toml lacks this setting, so it has the live default
+        size = Parameters().min_preview_update_size
+        pool.parameters = msgspec.structs.replace(pool.parameters, min_preview_update_size=size)
     pool.storage_health.set_nodes(pool.storage_nodes)
     return pool
 
