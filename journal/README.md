@@ -23,6 +23,9 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Contested screening under open training](open-screening.md)
 - [Bounding the delay of silent validators](silent-validators.md)
 - [Further jobs on one ledger](jobs.md)
+- [One pass over a reveal](one-pass-storage.md)
+- [Packing updates](packed-updates.md)
+- [A storage node that lags](lagging-storage-nodes.md)
 - [Joining with a token](joining.md)
 
 ## Protocol version 4

@@ -6,7 +6,8 @@
    for another upload. While the node has the bytes, only the seal discards a stamp.
 3. `_decide_reveal` finishes the copies, each of which carries the log entry, and logs that.
 
-A replica enters at `adopt_reveal` if the receiver fails. See journal/one-pass-storage.md.
+A replica enters at `adopt_reveal` if the receiver fails. See journal/one-pass-storage.md and
+journal/lagging-storage-nodes.md.
 """
 
 import asyncio

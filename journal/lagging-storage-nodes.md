@@ -1,0 +1,46 @@
+# A storage node that lags
+
+## The problem
+
+In a [full-size round](where-time-goes.md), one node without processor time held the seal for 13 s. Its reveals waited up to 32 s, and it accepted further ones.
+
+- A node estimated its backlog from the *declared* link rate, so it redirected only beyond about 130 waiting reveals.
+- All peers shared ten copy slots, so one slow peer delayed the copies to the other.
+- Any success ended the suspicion of a peer, however slow it was.
+- A worker that moved after the deadline lost its stamp, unless probes had marked the node as slow.
+
+Reproduction, with one of six nodes running for a tenth of each 100 ms:
+
+    python -m benchmarks.storage_burst DIRECTORY --nodes 6 --workers 250 --burst-s 12 --early-workers 0 --readers 1 \
+        --voters 1 --processes 2 --repeats 1 --fault starve --fault-lead-s 12 --seed SEED
+
+## Each change
+
+Plain updates of 2.2 MB, on five shared cores, without delay between the nodes. Each row includes those above.
+
+| Change | Seal, s after the deadline | Receipt p99, s |
+|---|---|---|
+| Before; seeds 0-3 | 8.7, 14.2, 6.8, 8.7 | 10.6, 15.6, 8.1, 9.8 |
+| A queue per peer; a peer that lags alone is replaced; the backlog is the measured wait for a first copy; a worker names its previous node, which lends the stamp. Seed 0, with default receive buffers. | 4.4, against 8.7 | 6.7, against 8.1 |
+| The backlog counts from the last byte's arrival, and peers spare a node that reports one; seeds 1-3 | 4.1, 3.1, 4.4 | 4.5, 3.7, 4.6 |
+| **The node hands reveals off**; seeds 1 and 2 | **0.05, 0.12** | **1.7, 1.8** |
+
+I expected the backlog to be in front of the copies, where the full-size round had shown it. A starved node lags earlier too, in reading and writing.
+Measuring that gained little, because workers learned of it only from a probe, 2-3 s later, and the node still copied what they had moved.
+
+In a hand-off, the node stamps the reveal and answers `overloaded` at once. The worker's next node borrows the stamp. The first keeps the bytes and holds the seal,
+and stores the reveal itself if it is not logged 2 s later. A reveal is handed off once at most, and only if its upload took under 1 s.
+
+Every comparison is relative: a node lags if its backlog exceeds twice that of a peer, which each copy's answer reports. Otherwise a general overload would move
+every reveal, and add to itself. With 600 workers in 8 s and no fault, which is beyond the five cores, 103 reveals were refused before and 7 after, in one pair.
+
+## A silent peer after the last reveal
+
+The next full-size round still had reveals whose last copy began 4-5 s late, at the peers of a dead host among others. The general rule hedges at four times the
+wait of *recent* successes, and without any, at four stall timeouts, or 6 s. After the last reveal there are none. This is my reading of the code and the stages; I did not reproduce it.
+
+In the last `storage_timeout_ms`, a copy is now replaced after 0.4 s, or three times the duration of the same reveal's other copy. That happens twice at most, and only with
+three spare hosts, so it costs no third copy. The only warm substitute had been in the node's own site, where none is needed; now each site has one.
+On busy nodes, the last write took 0.2-0.6 s, probably since its thread waited 5 ms for the GIL after each kernel. That interval is now 0.5 ms. I measured none of these three.
+
+A worker that starts at a host that has just lost power is still late: it notices after 2-3 s, and no node has its bytes.
