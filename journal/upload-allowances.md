@@ -52,6 +52,6 @@ Within those guards, a key that delays its own last byte during such a fault cou
 No late reveal counted. Those that honest keys began in the last 2.6 s were mostly lost. The rounds ended when the links recovered, since the copies need them too. No run had a flood.
 
 In the simulator, 160 rounds with slow links at random times lost no reveal that was sent by send-by. Of 600 with early cuts, 23 lost some, each after a cut
-of about 3 s or less, which is too short to count, and with uploads that had no time to spare. No late reveal counted in any.
+of about 3 s or less, which is too short to count, and with uploads that had no time to spare, which the README states as a limit. [Some with time to spare](bugs/short-cut-restarts-upload.md) were lost too, through the client. No late reveal counted in any.
 
 A probe may take eight times the least latency that its observer has seen. If the links were already full at a node's first probe, detection took up to a minute in a test with proxies.

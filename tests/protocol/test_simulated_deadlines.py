@@ -210,6 +210,22 @@ def test_early_cut_from_the_workers_loses_no_long_upload_among_short_ones():
     assert (result.status.extension_ms, count_lost_reveals(result)) == (0, 0)
 
 
+@pytest.mark.parametrize(
+    ("node_count", "upload_ms", "lead_ms", "duration_ms"),
+    [(5, 8187, 11_831, 2156), (9, 3477, 7626, 2702), (3, 12_191, 15_804, 2837)],
+    ids=["failed-probe", "short-upload", "slow-probe"],
+)
+def test_cut_that_is_too_short_to_count_loses_no_upload_that_would_end_by_send_by(
+    node_count, upload_ms, lead_ms, duration_ms
+):
+    start_ms = DEADLINE_MS - lead_ms
+    faults = [Fault("cut", name, start_ms, start_ms + duration_ms) for name in NAMES[:node_count]]
+    leads_ms = [(9000, upload_ms + FAILOVER_MS)] * 2
+    simulation = WindowSimulation(PARAMETERS, node_count, faults, leads_ms, upload_ms=upload_ms)
+    result = simulation.run_until_seal()
+    assert (result.status.extension_ms, count_lost_reveals(result)) == (0, 0)
+
+
 def test_outage_of_the_whole_network_loses_no_reveal():
     span_ms = (DEADLINE_MS - 1500, DEADLINE_MS + 15_000)
     faults = [Fault("drop", name, *span_ms) for name in (LOG, *NAMES)]

@@ -88,6 +88,7 @@ class _Transfer:
     start_s: float = field(default_factory=lambda: time.monotonic())
     sent_size: int = 0  # passed to the socket
     probed_size: int = 0  # at the last probe
+    resumption: tuple[float, int] | None = None  # the time and size when it last ended a silence
     is_silent: bool = False  # the node failed the last probe
     is_complete: bool = False  # the node answered the last probe, and had all bytes
     lacks_log: bool = False  # at the last probe, unlike the next node
@@ -269,12 +270,21 @@ class RevealUpload:
             remaining_s = self._deadline_s - time.monotonic()
             await asyncio.sleep(min(self._get_probe_interval_s(), remaining_s))
         while True:
-            await asyncio.sleep(self._get_probe_interval_s())
+            # Transfers share the uplink until their probes, so a slow answer must not delay those.
+            is_shared = sum(not item.is_complete for item in self._transfers.values()) > 1
+            await asyncio.sleep(
+                self._get_probe_interval_s() - 2 * self._probe_latency_s * is_shared
+            )
             tasks = list(self._transfers)
+            silent = [item for item in self._transfers.values() if item.is_silent]
             ends_s = await asyncio.gather(*map(self._estimate_end_s, self._transfers.values()))
             if any(task.done() for task in tasks):
                 continue
             best = self._transfers[tasks[ends_s.index(end_s := min(ends_s))]]
+            if best.resumption and sum(item < math.inf for item in ends_s) > 1:
+                self._comparisons.add(None)  # `end_s` is that of a shared uplink
+            if end_s < math.inf and any(self._is_ahead(item, best) for item in silent):
+                continue  # its rate since the silence is not known yet
             if end_s < math.inf:
                 tasks.pop(ends_s.index(end_s))
             else:  # a slow node fails a probe like a dead one, so two stay: the newer at a tie
@@ -304,6 +314,10 @@ class RevealUpload:
         self._comparisons.add(cause)
         return True
 
+    def _is_ahead(self, transfer: _Transfer, other: _Transfer) -> bool:
+        """Return whether the node of `transfer` answers, and is further than that of `other`."""
+        return not transfer.is_silent and other.probed_size < transfer.probed_size < len(self._data)
+
     def _is_irreplaceable(self, transfer: _Transfer) -> bool:
         """Return whether a busy node may have timely bytes of `transfer`, and new ones are late."""
         return transfer.start_s <= self._deadline_s < time.monotonic()
@@ -318,8 +332,8 @@ class RevealUpload:
 
     async def _estimate_end_s(self, transfer: _Transfer) -> float:
         """Return when the node will have the last byte, or infinity if it cannot be relied on."""
-        state = await self._get_transfer_state(transfer)
-        transfer.is_silent = state is None
+        start_s, state = time.monotonic(), await self._get_transfer_state(transfer)
+        was_silent, transfer.is_silent = transfer.is_silent, state is None
         transfer.is_complete = bool(
             state and state.is_connected and state.offset == len(self._data)
         )
@@ -334,6 +348,11 @@ class RevealUpload:
         size, now_s = state.offset if state.is_active else transfer.sent_size, time.monotonic()
         has_progressed, transfer.probed_size = size > transfer.probed_size, size
         duration_s = (now_s - transfer.start_s) * len(self._data) / max(1, size)
+        if was_silent or (not transfer.resumption and now_s - start_s > MIN_PROBE_INTERVAL_S):
+            transfer.resumption = (now_s, size)
+        elif transfer.resumption and (new_size := size - transfer.resumption[1]) > 0:
+            remaining_s = (now_s - transfer.resumption[0]) * (len(self._data) - size) / new_size
+            duration_s = min(duration_s, now_s - transfer.start_s + remaining_s)
         transfer.lacks_log = not state.is_connected and await self._is_next_node_connected()
         if transfer.lacks_log:
             # The node may reconnect, so an advancing upload stays unless another is surely timely.
