@@ -14,7 +14,7 @@ from aiohttp import web
 
 from devtools.simulation.virtual_time import run_in_virtual_time
 from hearthline import service
-from hearthline.client import connector, storage_reveals
+from hearthline.client import connector, home_transport
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_reveals import RevealUpload, UploadState
@@ -185,12 +185,94 @@ def test_search_among_silent_nodes_backs_off():
     async def upload_for_one_minute():
         placement = SimpleNamespace(sites={})
         transport = SimpleNamespace(send_request=send_request, placement=placement)
-        upload = storage_reveals.RevealUpload(transport, REVEAL, bytes(SIZE), names, 0, 5)
+        upload = RevealUpload(transport, REVEAL, bytes(SIZE), names, 0, 5)
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(upload.obtain_receipt(), 60)
 
     run_in_virtual_time(upload_for_one_minute(), random.Random(0))
     assert 10 < request_count < 40
+
+
+def list_transfers(decide_request, start_s, size=2**20):
+    """Return the node and query of each upload in 30 s, while all nodes are 5 s behind.
+
+    The deadline is 5 s after send-by, which is at `-start_s`. `decide_request(name, query)` returns
+    whether the node accepts the connection, or raises a refusal.
+    """
+    transfers, holders = [], set()
+
+    async def split_upload(data):
+        yield data
+
+    async def send_request(name, method, path, *arguments, data=None, **options):
+        if method == "GET":
+            return UploadState(size * (name in holders), name in holders, True, backlog_ms=5000)
+        transfers.append((name, query := path.partition("&")[2]))
+        if decide_request(name, query):
+            await data.as_bytes()
+            holders.add(name)
+        await asyncio.Event().wait()
+
+    async def upload_reveal():
+        transport = SimpleNamespace(send_request=send_request, split_upload=split_upload)
+        upload = RevealUpload(transport, REVEAL, bytes(size), "abcdefgh", -start_s, 5 - start_s)
+        with contextlib.suppress(TimeoutError):
+            await asyncio.wait_for(upload.obtain_receipt(), 30)
+
+    run_in_virtual_time(upload_reveal(), random.Random(0))
+    return transfers
+
+
+@pytest.mark.parametrize("start_s", [-1, 1])
+def test_at_most_two_lagging_nodes_get_a_reveal(start_s):
+    assert [name for name, _ in list_transfers(lambda *_: True, start_s)] == ["a", "b"]
+
+
+def test_duplicate_of_a_reveal_after_send_by_stays_optional_and_backs_off():
+    def refuse_duplicates(name, query):
+        if "is_optional" in query:
+            raise RefusedError(ErrorCode.OVERLOADED, "scripted")
+        return True
+
+    _, *duplicates = list_transfers(refuse_duplicates, 1)
+    assert 3 <= len(duplicates) <= 7
+    assert all("is_optional=true" in query for _, query in duplicates)
+
+
+def test_worker_returns_to_the_overloaded_node_if_the_next_gives_it_no_connection():
+    def redirect_reveal(name, query):
+        if name == "a" and "may_redirect" in query:
+            raise RefusedError(ErrorCode.OVERLOADED, "scripted")
+        return name == "a"
+
+    assert [name for name, _ in list_transfers(redirect_reveal, 1)][:3] == ["a", "b", "a"]
+
+
+@pytest.mark.parametrize(("start_s", "may_redirect"), [(-1, True), (1, False)])
+def test_small_update_allows_no_redirect_after_send_by(start_s, may_redirect):
+    _, query = list_transfers(lambda *_: True, start_s, 70_000)[0]
+    assert ("may_redirect" in query) is may_redirect
+
+
+async def test_late_poll_keeps_the_home_while_no_other_node_answers(monkeypatch):
+    monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 0.05)
+    monkeypatch.setattr(home_transport, "ABANDON_TIMEOUT_S", 600)
+    names = []
+
+    async def answer_poll(request):
+        names.append(request.match_info["name"])
+        is_first = names[-1] == "a" and names.count("a") == 1
+        await wait_until(lambda: is_first and "b" in names)
+        return web.Response(body=b"late")
+
+    async with serve_node(web.get("/{name}/poll", answer_poll)) as client:
+        pool = SimpleNamespace(storage_nodes=[StorageNode(*item) for item in client.urls.items()])
+        coordinator = SimpleNamespace(get_pool=lambda: asyncio.sleep(0, pool))
+        async with create_session() as session, asyncio.timeout(120):
+            home = home_transport.HomeTransport(pool, coordinator, session)
+            home.set_home("a")
+            assert await home.send_request("/poll", bytes, wait_ms=1) == b"late"
+            assert home.list_nodes()[0].name == "a"
 
 
 async def test_callers_of_a_coordinator_share_its_probe_of_a_node(monkeypatch):

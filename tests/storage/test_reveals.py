@@ -224,15 +224,19 @@ async def test_node_whose_copies_lag_tells_workers_and_redirects_new_reveals(fau
     faults = [inject_fault(cluster, name, "block-fsync", "update-") for name in cluster.names[1:]]
     upload = asyncio.create_task(cluster.upload_reveals([first], cluster.create_client(NODE)))
 
-    async def has_backlog():
+    async def has_backlog(min_ms=100):
         path = f"/v1/reveals/{cluster.round_number}/{first.reveal.key}"
-        return (await cluster.client.send_request(NODE, "GET", path, UploadState)).backlog_ms > 100
+        state = await cluster.client.send_request(NODE, "GET", path, UploadState)
+        return state.backlog_ms > min_ms
 
     await wait_until(has_backlog)
     with pytest.raises(RefusedError, match="overloaded: 1 other"):  # which needs the link for 2 ms
         await cluster.put_message(
             NODE, "/v1/reveals?max_backlog_ms=100", second.reveal, second.data
         )
+    await wait_until(lambda: has_backlog(1000))
+    with pytest.raises(RefusedError, match=r"overloaded: the node is .* s behind"):
+        await cluster.put_message(NODE, "/v1/reveals?is_optional=true", second.reveal, second.data)
     for fault in faults:
         fault.unlink()
     await upload

@@ -48,6 +48,7 @@ _SEARCH_POLICY = FailoverPolicy(  # a further node is probed after four stall ti
 )
 _REPORT_INTERVAL_SHARE = 0.5  # of the least probe interval
 _MAX_FAST_ROTATION_COUNT = 4
+_MAX_DOUBLING_COUNT = 3
 _MAX_REDIRECT_COUNT = 4
 _MAX_ONE_FLIGHT_SIZE = 2**17  # such an update arrives before a node could redirect it
 _MAX_CORRUPTION_COUNT = 2
@@ -137,6 +138,7 @@ class RevealUpload:
         self._probe_latency_s = 0.0
         self._redirecting_name = ""  # the first node that was overloaded; its connection is open
         self._may_redirect = True
+        self._next_duplicate_s = -math.inf  # the earliest time for an optional one
         self._comparisons: set[str | None] = set()  # their causes: a node without the log, or None
 
     async def obtain_receipt(self) -> Signed[Receipt]:
@@ -177,9 +179,15 @@ class RevealUpload:
         is_duplicate = any(other.is_complete for other in self._transfers.values())
         self._transfer_count += not is_duplicate
         count, query = self._transfer_count, ""
+        is_optional = is_duplicate and not any(map(self._is_at_risk, self._transfers.values()))
         self._duplicate_count += is_duplicate
-        # Only one duplicate may be refused: the node that has the bytes may never log them.
-        if is_duplicate and self._duplicate_count == 1:
+        if is_optional:  # it only saves time, and would cost time if all nodes lag
+            query = "may_redirect=true&is_optional=true"
+            delay_s = MIN_PROBE_INTERVAL_S * 2 ** min(
+                self._duplicate_count - 1, _MAX_DOUBLING_COUNT
+            )
+            self._next_duplicate_s = transfer.start_s + delay_s
+        elif is_duplicate and self._duplicate_count == 1:  # a second one must be accepted
             query = f"may_redirect=true&max_backlog_ms={MAX_DUPLICATE_BACKLOG_MS}"
         elif not is_duplicate and self._allows_redirect(transfer):
             query = "may_redirect=true"
@@ -291,8 +299,7 @@ class RevealUpload:
                 tasks = sorted(tasks, key=lambda task: self._transfers[task].sent_size)[:-2]
             for task in tasks:
                 transfer = self._transfers[task]
-                is_only_waiting = transfer.is_complete and transfer.reported_state is not None
-                if not (is_only_waiting or self._is_irreplaceable(transfer)):
+                if not (transfer.is_complete or self._is_irreplaceable(transfer)):
                     cancel_task(task)
                     body = self._transfers.pop(task).body
                     if body and end_s < math.inf and not best.is_complete:  # it needs the uplink
@@ -317,6 +324,10 @@ class RevealUpload:
     def _is_ahead(self, transfer: _Transfer, other: _Transfer) -> bool:
         """Return whether the node of `transfer` answers, and is further than that of `other`."""
         return not transfer.is_silent and other.probed_size < transfer.probed_size < len(self._data)
+
+    def _is_at_risk(self, transfer: _Transfer) -> bool:
+        """Return whether `transfer` began by send-by, and must now survive its node's failure."""
+        return transfer.start_s <= self._send_by_s <= time.monotonic() < self._deadline_s
 
     def _is_irreplaceable(self, transfer: _Transfer) -> bool:
         """Return whether a busy node may have timely bytes of `transfer`, and new ones are late."""
@@ -362,10 +373,10 @@ class RevealUpload:
             return max(transfer.start_s + duration_s, self._deadline_s)
         if has_progressed and state.backlog_ms <= MAX_BACKLOG_MS:
             return transfer.start_s + duration_s
-        # Until the receipt, the node may have the only copy.
-        is_overdue = transfer.start_s <= self._send_by_s <= now_s < self._deadline_s
-        is_overdue |= state.backlog_ms > MAX_BACKLOG_MS and now_s >= self._send_by_s
-        is_overdue &= state.is_connected and not state.is_copied
+        is_due = now_s >= max(self._send_by_s, self._next_duplicate_s)
+        is_overdue = self._is_at_risk(transfer) or (state.backlog_ms > MAX_BACKLOG_MS and is_due)
+        is_only_copy = sum(item.is_complete for item in self._transfers.values()) == 1
+        is_overdue &= state.is_connected and is_only_copy and not state.is_copied
         if state.offset < len(self._data) or is_overdue:
             return math.inf
         return transfer.start_s

@@ -84,6 +84,9 @@ _STORAGE_OPERATIONS = (
             "may_redirect": Annotated[
                 bool, Meta(description="Lets a busy node answer `overloaded`.")
             ],
+            "is_optional": Annotated[
+                bool, msgspec.Meta(description="Asks for `overloaded` unless the node is idle.")
+            ],
             "report_ms": Annotated[
                 Count,
                 msgspec.Meta(

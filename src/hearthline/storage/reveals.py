@@ -61,6 +61,7 @@ class RevealQuery(msgspec.Struct, frozen=True):
     may_redirect: bool = False
     max_backlog_ms: Count | None = None
     previous_node: str = ""  # to which the worker has sent the same reveal, perhaps in time
+    is_optional: bool = False  # another node has all bytes, so only an idle one takes them
     report_ms: Count | None = None  # the interval of `ProgressReporter`
 
 
@@ -144,6 +145,8 @@ class RevealReceiver:
 
     def _check_load(self, request: web.Request, query: RevealQuery) -> None:
         """Send the worker to another node if it allows that, and this one would delay it."""
+        if query.is_optional and (age_s := self._copier.backlog.age_s) > MAX_BACKLOG_MS / 1000:
+            raise RefusedError(ErrorCode.OVERLOADED, f"the node is {age_s:.1f} s behind")
         if query.may_redirect and self._ingress.get_remaining_s() > STALL_TIMEOUT_S:
             self._context.check_link()
         if query.may_redirect and not has_received_body(request):
