@@ -43,4 +43,19 @@ In the last `storage_timeout_ms`, a copy is now replaced after 0.4 s, or three t
 three spare hosts, so it costs no third copy. The only warm substitute had been in the node's own site, where none is needed; now each site has one.
 On busy nodes, the last write took 0.2-0.6 s, probably since its thread waited 5 ms for the GIL after each kernel. That interval is now 0.5 ms. I measured none of these three.
 
+## When all nodes lag
+
+With 40 MB updates on saturated links, the hand-off was harmful: reports of peers arrived late, so nodes took a general overload for their own, and had 28 MB sent again.
+It now applies only up to 8 MiB, and not while a peer reports a second of backlog. Early copies and early hedges stop under overload too, and copies may pause for
+30 transfer times before the deadline instead of 10. With 50 updates of 9 MB on six links of 170 Mbit/s (`--update-mb 9 --link-mbit-s 170 --burst-s 8`), seeds 2 and 3:
+
+| Variant | Seal, s | Refused |
+|---|---|---|
+| Before | 10.2, 10.4 | 11, 10 |
+| **Those changes** | 9.2, 8.1 | 8, 16 |
+| Also no redirect at the head of a request | 10.6, 10.0 | 7, 12 |
+
+At 16 MB, the last variant took 11.0 s against 7.7. So redirects stay: they even out the nodes. The differences are near the noise, and **healthy nodes still refuse reveals that the links cannot carry in time**.
+The longer pause has no effect at these link rates, where `failover_ms` bounds it, so it is not measured.
+
 A worker that starts at a host that has just lost power is still late: it notices after 2-3 s, and no node has its bytes.

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -11,6 +12,7 @@ from hearthline.client.failover import NodeRequest
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Signed, compute_digest
 from hearthline.protocol.entries import RevealEntry
+from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Reveal
 from hearthline.protocol.parameters import Parameters
@@ -18,6 +20,7 @@ from hearthline.storage import copy_queues, reveal_copies, timing
 from hearthline.storage.copy_queues import NodeBacklog, PeerQueue
 from hearthline.storage.replication import Replicator
 from hearthline.storage.reveal_copies import RevealCopier, RevealCopies
+from hearthline.storage.reveals import RevealReceiver
 from tests.support.storage_cluster import wait_until
 
 BLOB = BlobRef("0" * 64, 1000)
@@ -200,3 +203,21 @@ async def test_silent_peers_are_replaced_although_no_other_reveal_advances(silen
     holders = await asyncio.wait_for(store_reveal(copier), 60)
     assert len(set(holders) - silent_names) == 3
     assert any(name.startswith("b") for name in holders) == (len(silent_names) == 1)
+
+
+@pytest.mark.parametrize(
+    ("peer_age_s", "size", "is_handed_off"),
+    [(0, 10**6, True), (2, 10**6, False), (0, 10**7, False)],
+)
+async def test_only_a_small_reveal_is_handed_off_and_only_if_no_peer_lags(
+    clock, peer_age_s, size, is_handed_off
+):
+    copier = create_copier(2, 0)
+    copier.backlog.peer_ages_s.extend([peer_age_s] * 4)
+    assert copier._confirm_hedge(6, "b0") == (not peer_age_s)
+    receiver = RevealReceiver(copier._context, copier, Mock(), Mock(), Mock())
+    reveal = Mock(read_lag_s=0, is_handed_off=False)
+    with copier.backlog.track_operation("other reveal", 60), contextlib.suppress(RefusedError):
+        assert not copier._confirm_hedge(6, "b0")
+        receiver._hand_off_if_lagging(reveal, Mock(file=Mock(size=size), start_s=math.inf))
+    assert reveal.is_handed_off == is_handed_off

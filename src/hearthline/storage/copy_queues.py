@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import statistics
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Hashable, Iterable, Iterator
 
 from hearthline.client.failover import NodeRequest
+from hearthline.client.timing import MAX_BACKLOG_MS
 from hearthline.timing import POLL_INTERVAL_S
 
 MAX_CONCURRENT_COPIES = 10  # to one peer; each has a warm connection
@@ -63,7 +65,12 @@ class NodeBacklog(Backlog):
     @property
     def excess_s(self) -> float:
         """By how much the node is further behind than its peers."""
-        return self.age_s - _LAG_FACTOR * min(self.peer_ages_s)
+        return self.age_s - _LAG_FACTOR * max(self.peer_ages_s)
+
+    @property
+    def is_shared(self) -> bool:
+        """Whether peers lag too, so that moving a reveal would only send its bytes again."""
+        return 1000 * statistics.median_high(self.peer_ages_s) > MAX_BACKLOG_MS
 
 
 class PeerQueue:

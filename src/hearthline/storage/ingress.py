@@ -26,7 +26,7 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.timing import POLL_INTERVAL_S, STALL_TIMEOUT_S
 
-_PRIORITY_TRANSFER_COUNT = 10  # copies may pause for as long as this many transfers of an update
+_PRIORITY_TRANSFER_COUNT = 30  # copies may pause for as long as this many transfers of an update
 _SLOWDOWN_BY_COPIES = 4  # a reveal shares the link with the concurrent copies of two peers
 _SATURATING_UPLOAD_COUNT = 8  # the rate of fewer uploads may be that of their senders
 _ITERATIONS_TO_READ = 8  # of the event loop, from bytes in a new socket to their request's handler

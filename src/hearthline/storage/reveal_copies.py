@@ -261,6 +261,7 @@ class RevealCopier:
         """Suspect `name` if the seal soon waits, and enough nodes remain for all copies."""
         parameters = self._context.parameters
         is_urgent = 1000 * self._transfers.ingress.get_remaining_s() < parameters.storage_timeout_ms
+        is_urgent &= not (self.is_overloaded() or self.backlog.is_shared)
         if is_confirmed := is_urgent and node_count > parameters.replica_count + MAX_HEDGE_COUNT:
             self._context.peers.health.suspect_node(name)
         return is_confirmed

@@ -51,6 +51,7 @@ MAX_UNCHECKED_UPLOADS = 4096  # that have bytes, and wait for a coordinator's ch
 MAX_REQUESTS_PER_REVEAL = 64
 MAX_INTERRUPTED_UPLOADS = 1024  # kept for resumption; connections bound the active ones
 
+_MAX_HANDED_OFF_SIZE = 2**23  # with larger updates, links are the limit, and reports of peers late
 _MIN_FORWARDED_SIZE = 4 * WRITE_BUFFER_SIZE  # a smaller update fits into one round trip anyway
 
 
@@ -209,6 +210,8 @@ class RevealReceiver:
         ):
             return
         remaining_s = (time.monotonic() - upload.start_s) * (reveal.size - size) / size
+        if self._copier.is_overloaded():  # earlier reveals go first
+            return
         if remaining_s < timing.MAX_EARLY_COPY_S and self._context.is_member:
             self._forwarded_keys.add(upload.key)
             location = self._copier.get_update_location(reveal.round_number)
@@ -241,6 +244,8 @@ class RevealReceiver:
 
     def _hand_off_if_lagging(self, reveal: _StampedReveal, upload: Upload) -> None:
         """Send the worker to a node that borrows the stamp, which costs this one almost nothing."""
+        if upload.file.size > _MAX_HANDED_OFF_SIZE or self._copier.backlog.is_shared:
+            return
         upload_s = time.monotonic() - upload.start_s - reveal.read_lag_s
         if (backlog_ms := self._backlog_ms) > MAX_BACKLOG_MS and 2 * upload_s < timing.HAND_OFF_S:
             reveal.is_handed_off = True
