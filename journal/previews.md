@@ -56,6 +56,7 @@ The check used C headers and the product's encoder (`benchmarks.preview_error`).
 | 2.2 MB, 1 | 1.1% | 1.6% | 1.00 | 1.00 | 0.99, 0.97 |
 | 2.2 MB, 8 | 1.5% | 1.8% | 0.98 | 0.98 | 0.97, 0.93 |
 | 2.2 MB, 24 | 6.9% | 2.4% | 0.95 | 0.95 | 0.95, 0.93 |
+| 40 MB, 4; 16 updates and 8 seeds | 1.3% | 1.0% | 0.97 | 0.97 | 0.97, 0.96 |
 
 So on that corpus the sketch's error exceeds the batches' in early rounds, where ranks are easy.
 
