@@ -2,8 +2,11 @@
 
 import numpy as np
 import pytest
+from numba import types
+from numba.core.caching import CacheImpl
 
 from devtools.simulation import world
+from hearthline.protocol.arithmetic.compilation import compile_kernel
 from hearthline.protocol.arithmetic.merge import apply_momentum, apply_step
 from hearthline.protocol.arithmetic.merge_kernels import WeightedSum, apply_mean
 from hearthline.protocol.parameters import MAX_MOMENTUM
@@ -42,3 +45,13 @@ def test_sum_is_widened_before_it_overflows(weight):
     total.add_terms((item, 1) for item in others)
     expected = values.astype(np.int64) * weight * 66 + others[0] + others[1]
     assert np.array_equal(total.get_values(), expected)
+
+
+def test_kernel_needs_no_writable_cache_directory(monkeypatch):
+    monkeypatch.setattr(CacheImpl, "_locator_classes", [])
+
+    @compile_kernel([(types.int64,)])
+    def double_value(value):
+        return 2 * value
+
+    assert double_value(21) == 42 and double_value.stats.cache_path is None

@@ -7,10 +7,11 @@ depend on the update, so it can be computed before the reveal, and never with a 
 from typing import Any, NamedTuple
 
 import numpy as np
-from numba import njit, types
+from numba import types
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter
+from hearthline.protocol.arithmetic.compilation import build_input_type, compile_kernel
 from hearthline.protocol.crypto import Seed, expand_seed
 from hearthline.protocol.scoring.declarations import GROUP_LENGTH, build_row_gradient_dtype
 
@@ -27,17 +28,11 @@ class RowProducts(NamedTuple):
     gradient_norms: NDArray[np.float64]
 
 
-def _build_input_type(item_type: Any) -> Any:
-    return types.Array(item_type, 1, "C", readonly=True)
-
-
-@njit(
+@compile_kernel(
     [
-        (_build_input_type(types.float32), _build_input_type(types.uint8), types.float32[::1], code)
+        (build_input_type(types.float32), build_input_type(types.uint8), types.float32[::1], code)
         for code in (item[::1] for item in _CODE_TYPES)
-    ],
-    nogil=True,
-    cache=True,
+    ]
 )
 def _round_groups(
     gradient: Adapter, noise: NDArray[np.uint8], scales: Adapter, codes: NDArray[Any]
@@ -59,13 +54,11 @@ def _round_groups(
                 output[index] = np.int32(np.floor(group[index] * factor + offset))
 
 
-@njit(
+@compile_kernel(
     [
-        (_build_input_type(types.int16), _build_input_type(item), types.float64[:, ::1])
+        (build_input_type(types.int16), build_input_type(item), types.float64[:, ::1])
         for item in _CODE_TYPES
-    ],
-    nogil=True,
-    cache=True,
+    ]
 )
 def _multiply_groups(
     values: NDArray[np.int16], codes: NDArray[Any], results: NDArray[np.float64]

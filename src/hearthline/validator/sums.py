@@ -104,9 +104,8 @@ class SumComputer:
         if item.sequence_count is not None:
             async with self._update_slots:
                 data = await downloads.fetch_blob(item.blob)
-            return (await asyncio.to_thread(decode_update, self._spec, item.sequence_count, data))[
-                0
-            ]
+            arguments = (self._spec, item.sequence_count, data)
+            return (await asyncio.to_thread(decode_update, *arguments))[0]
         if item.part is None:
             return decode_sum(item.value_count, await downloads.fetch_blob(item.blob))
         data = await downloads.fetch_part(item.blob, item.part)

@@ -10,6 +10,7 @@ import numpy as np
 from numba import njit, types
 from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.compilation import build_input_type, compile_kernel
 from hearthline.protocol.arithmetic.merge import MOMENTUM_DENOMINATOR, compute_step_factor
 from hearthline.protocol.genesis import ModelSpec
 
@@ -19,22 +20,20 @@ _BLOCK_LENGTH = 2**16  # values of the total that stay in the CPU cache while al
 _BIAS = 2**21  # above any velocity; it makes the dividends unsigned, whose division vectorizes
 
 
-def _describe_input(dtype: Any) -> Any:
-    return types.Array(dtype, 1, "C", readonly=True, aligned=False)
+def _build_unaligned_type(dtype: Any) -> Any:
+    return build_input_type(dtype, is_aligned=False)
 
 
-@njit(
+@compile_kernel(
     [
-        types.void(total[::1], _describe_input(values), total)
+        types.void(total[::1], _build_unaligned_type(values), total)
         for total, values in (
             (types.int32, types.int16),
             (types.int64, types.int16),
             (types.int64, types.int32),
             (types.int64, types.int64),
         )
-    ],
-    cache=True,
-    nogil=True,
+    ]
 )
 def _add_products(total: Integers, values: Integers, weight: int) -> None:
     for index in range(len(total)):
@@ -49,13 +48,13 @@ def _scale_velocity(velocity: Any, momentum: int) -> Any:
     return np.int32(dividend // np.uint32(MOMENTUM_DENOMINATOR) - _BIAS)
 
 
-@njit(
-    types.void(
-        *map(_describe_input, (types.float32, types.int32, types.int16)),
-        *(types.int32, types.float32, types.float32[::1], types.int32[::1]),
-    ),
-    cache=True,
-    nogil=True,
+@compile_kernel(
+    [
+        types.void(
+            *map(_build_unaligned_type, (types.float32, types.int32, types.int16)),
+            *(types.int32, types.float32, types.float32[::1], types.int32[::1]),
+        )
+    ]
 )
 def _apply_mean(
     adapter: NDArray[np.float32],

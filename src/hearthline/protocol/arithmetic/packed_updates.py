@@ -7,9 +7,10 @@ files. Importing this module compiles its kernels, or loads them from numba's ca
 from collections.abc import Callable
 
 import numpy as np
-from numba import njit, types
+from numba import types
 from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.compilation import build_input_type, compile_kernel
 from hearthline.protocol.arithmetic.previews import CHUNK_LENGTH
 from hearthline.protocol.arithmetic.tensors import PACKED_UPDATE_HEADER, Buffer, encode_update
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -19,12 +20,10 @@ _GROUP_LENGTH = 64
 _PADDING_LENGTH = 8 * _GROUP_LENGTH  # a block has a multiple of it, which aligns the planes
 _MAX_WIDTH = 8
 _LOW_BITS = np.uint64(0x0101010101010101)  # of the eight bytes of a word
-_INT8S, _UINT8S, _UINT64S = (
-    types.Array(item, 1, "C", readonly=True) for item in (types.int8, types.uint8, types.uint64)
-)
+_INT8S, _UINT8S, _UINT64S = map(build_input_type, (types.int8, types.uint8, types.uint64))
 
 
-@njit([(_INT8S,)], nogil=True, cache=True)
+@compile_kernel([(_INT8S,)])
 def _pack_planes(high_bytes: NDArray[np.int8]) -> tuple[NDArray[np.uint8], NDArray[np.uint64]]:
     """Return the width of each group of `high_bytes`, and their planes."""
     groups, words = high_bytes.reshape(-1, _GROUP_LENGTH), high_bytes.view(np.uint64).reshape(-1, 8)
@@ -45,7 +44,7 @@ def _pack_planes(high_bytes: NDArray[np.int8]) -> tuple[NDArray[np.uint8], NDArr
     return widths, planes[:plane_index]
 
 
-@njit([(_UINT8S, _UINT8S, _UINT64S, types.int16[::1])], nogil=True, cache=True)
+@compile_kernel([(_UINT8S, _UINT8S, _UINT64S, types.int16[::1])])
 def _unpack_values(
     widths: NDArray[np.uint8],
     low_bytes: NDArray[np.uint8],

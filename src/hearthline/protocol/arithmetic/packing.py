@@ -6,18 +6,19 @@ Importing this module compiles its kernel, or loads it from numba's cache.
 """
 
 import numpy as np
-from numba import njit, types
+from numba import types
 from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.compilation import build_input_type, compile_kernel
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.errors import ErrorCode, RefusedError
 
 _QUARTER_SHIFTS = np.array([[0], [2], [4], [6]], np.int16)
-_BYTES = types.Array(types.uint8, 1, "C", readonly=True)
+_BYTES = build_input_type(types.uint8)
 
 
-@njit([(_BYTES, _BYTES, types.int16[::1])], nogil=True, cache=True)
+@compile_kernel([(_BYTES, _BYTES, types.int16[::1])])
 def _join_bits(
     low_bits: NDArray[np.integer], high_bits: NDArray[np.integer], block: NDArray[np.int16]
 ) -> None:

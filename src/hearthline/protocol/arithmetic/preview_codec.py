@@ -10,9 +10,10 @@ from math import isqrt
 from typing import Any
 
 import numpy as np
-from numba import njit, types
+from numba import types
 from numpy.typing import NDArray
 
+from hearthline.protocol.arithmetic.compilation import build_input_type, compile_kernel
 from hearthline.protocol.arithmetic.previews import (
     CHUNK_LENGTH,
     GROUP_LENGTH,
@@ -31,12 +32,10 @@ Integers = NDArray[np.signedinteger[Any]]
 _MAX_CODE = 7  # in magnitude
 # All updates of a round share the random inputs. Each cache holds 4 MiB.
 _CACHED_NOISE_COUNT, _CACHED_FOLD_COUNT = 16, 128
-_UINT8S, _INT16S, _INT32S = (
-    types.Array(item, 1, "C", readonly=True) for item in (types.uint8, types.int16, types.int32)
-)
+_UINT8S, _INT16S, _INT32S = map(build_input_type, (types.uint8, types.int16, types.int32))
 
 
-@njit([(_INT16S, _INT16S), (_INT32S, _INT32S)], nogil=True, cache=True)
+@compile_kernel([(_INT16S, _INT16S), (_INT32S, _INT32S)])
 def compute_product(left: Integers, right: Integers) -> int:
     """Return the inner product of `left` with the start of `right`, modulo 2**64."""
     total = np.int64(0)
@@ -45,13 +44,11 @@ def compute_product(left: Integers, right: Integers) -> int:
     return int(total)
 
 
-@njit(
+@compile_kernel(
     [
         (_INT16S, _UINT8S, types.int16[::1], types.uint8[::1]),
         (_INT32S, _UINT8S, types.int32[::1], types.uint8[::1]),
-    ],
-    nogil=True,
-    cache=True,
+    ]
 )
 def _round_values(
     values: Integers, noise: NDArray[np.uint8], scales: Integers, codes: NDArray[np.uint8]
@@ -75,11 +72,7 @@ def _round_values(
     return int(squared_norm)
 
 
-@njit(
-    [(_INT16S, _UINT8S, types.int16[::1]), (_INT32S, _UINT8S, types.int32[::1])],
-    nogil=True,
-    cache=True,
-)
+@compile_kernel([(_INT16S, _UINT8S, types.int16[::1]), (_INT32S, _UINT8S, types.int32[::1])])
 def _expand_codes(scales: Integers, codes: NDArray[np.uint8], values: Integers) -> None:
     for group_index in range(len(scales) // 2):
         start, high_index = group_index * GROUP_LENGTH, group_index + len(scales) // 2
@@ -92,7 +85,7 @@ def _expand_codes(scales: Integers, codes: NDArray[np.uint8], values: Integers) 
             high[index] = (np.int32(packed[index] >> 4) - _MAX_CODE) * high_scale
 
 
-@njit([(_INT16S, _UINT8S, types.int64, types.int32[::1])], nogil=True, cache=True)
+@compile_kernel([(_INT16S, _UINT8S, types.int64, types.int32[::1])])
 def _fold_values(values: Integers, signs: NDArray[np.uint8], offset: int, totals: Integers) -> int:
     """Add the signed `values` to the ring `totals` at `offset`, and return their squared norm."""
     squared_norm, head_length = np.int64(0), len(totals) - offset

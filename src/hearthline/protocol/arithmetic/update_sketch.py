@@ -10,12 +10,13 @@ from typing import Any
 
 import numpy as np
 from llvmlite import ir  # type: ignore[import-untyped]
-from numba import njit, types
+from numba import types
 from numba.core import cgutils
 from numba.extending import intrinsic
 from numpy.typing import NDArray
 
 from hearthline.protocol.arithmetic import sketch
+from hearthline.protocol.arithmetic.compilation import build_input_type, compile_kernel
 from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH, ROW_LENGTH, SKETCH_VALUE_COUNT
 from hearthline.protocol.crypto import Seed
 
@@ -23,7 +24,7 @@ from hearthline.protocol.crypto import Seed
 _DIGIT_BITS = 7
 _SEGMENT_LENGTH = 512
 _DIGIT_SHIFTS = np.arange(0, sketch.LIMB_BITS, _DIGIT_BITS)
-_SEGMENTS = types.Array(types.int16, 3, "C", readonly=True)  # by row, segment and index
+_SEGMENTS = build_input_type(types.int16, 3)  # by row, segment and index
 _SEGMENTS_SHAPE = (-1, ROW_LENGTH // _SEGMENT_LENGTH, _SEGMENT_LENGTH)
 
 
@@ -48,7 +49,7 @@ def _multiply_segments(typing_context: Any, left: Any, right: Any) -> Any:
     return types.int32(left, right), generate_code
 
 
-@njit([(_SEGMENTS, _SEGMENTS)], nogil=True, cache=True)
+@compile_kernel([(_SEGMENTS, _SEGMENTS)])
 def _multiply_rows(rows: NDArray[np.int16], factors: NDArray[np.int16]) -> NDArray[np.int64]:
     """Return the inner product of each of `rows` with each of `factors`."""
     products = np.zeros((len(rows), len(factors)), np.int64)
