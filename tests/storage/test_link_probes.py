@@ -8,10 +8,11 @@ from types import SimpleNamespace
 import pytest
 from aiohttp.base_protocol import BaseProtocol
 from aiohttp.http import StreamWriter
-from aiohttp.test_utils import make_mocked_request, unused_port
+from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 from yarl import URL
 
+from hearthline.pool.config import find_free_ports
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.placement import Placement
@@ -89,7 +90,7 @@ async def test_congested_links_let_only_an_early_upload_end_past_the_deadline(tm
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="only peers probe a node")
 async def test_pool_names_a_node_that_is_slow_only_towards_workers(cluster):
     await cluster.open_reveal_window(0)
-    (node, *others), port = cluster.pool.config.storage_nodes, unused_port()
+    (node, *others), (port,) = cluster.pool.config.storage_nodes, find_free_ports(1)
     async with TcpProxy(port, URL(node.url).port) as proxy:
         proxy.bytes_per_s = 10_000
         for _ in range(5):

@@ -94,6 +94,7 @@ async def test_lagging_node_hands_a_reveal_off_and_logs_it_if_no_other_node_does
         for fault in faults:
             fault.unlink()
         await upload
+        await cluster.wait_until_healthy(*cluster.names)  # a long block counts as a disk fault
         path = f"/v1/reveals?previous_node={RECEIVER}"
         assert await cluster.put_message("storage-1", path, moved.reveal, moved.data)
         await cluster.wait_for_status(lambda status: status.reveal_count == 3)

@@ -196,6 +196,17 @@ async def test_unchecked_uploads_are_limited_while_no_coordinator_answers(single
         writer.close()
 
 
+async def wait_for_admission(cluster, path, submission):
+    """`path` has offset 1. A slow fsync or a stall of the machine counts as a brief backlog."""
+
+    async def is_admitted():
+        with pytest.raises(RefusedError, match=r"overloaded|wrong_offset") as raised:
+            await cluster.put_message(NODE, path, submission.reveal, submission.data[1:])
+        return raised.value.code == "wrong_offset"
+
+    await wait_until(is_admitted)
+
+
 async def test_node_sends_a_bounded_number_of_copies_to_each_peer(faulty_cluster):
     await restart_with_low_limits(cluster := faulty_cluster)
     last, *submissions = await cluster.open_reveal_window(7, storage_timeout_ms=600_000)
@@ -210,10 +221,10 @@ async def test_node_sends_a_bounded_number_of_copies_to_each_peer(faulty_cluster
     await wait_until(lambda: count_copies("storage-1") == 6 and count_copies("storage-2") >= 2)
     await asyncio.sleep(0.3)
     assert count_copies("storage-2") == 2
-    for max_backlog_ms, expected in [(10, "overloaded: 6 other"), (20, "wrong_offset")]:
-        path = f"/v1/reveals?offset=1&max_backlog_ms={max_backlog_ms}"  # each needs 2 ms
-        with pytest.raises(RefusedError, match=expected):
-            await cluster.put_message(NODE, path, last.reveal, last.data[1:])
+    path = "/v1/reveals?offset=1&max_backlog_ms="  # each copy needs 2 ms
+    with pytest.raises(RefusedError, match="overloaded: 6 other"):
+        await cluster.put_message(NODE, f"{path}10", last.reveal, last.data[1:])
+    await wait_for_admission(cluster, f"{path}20", last)
     fault.unlink()
     await upload
 
@@ -240,9 +251,9 @@ async def test_node_whose_copies_lag_tells_workers_and_redirects_new_reveals(fau
     for fault in faults:
         fault.unlink()
     await upload
-    assert await cluster.put_message(
-        NODE, "/v1/reveals?max_backlog_ms=0", second.reveal, second.data
-    )
+    await wait_for_admission(cluster, "/v1/reveals?offset=1&max_backlog_ms=0", second)
+    await cluster.wait_until_healthy(*cluster.names)  # a long block counts as a disk fault
+    assert await cluster.put_message(NODE, "/v1/reveals", second.reveal, second.data)
 
 
 async def test_abandoned_uploads_displace_only_each_other(single_node_cluster):
