@@ -338,7 +338,8 @@ async def test_open_pages_follow_a_budget_a_settlement_and_a_retirement(cluster,
     await expect(find_value(amounts, "Owed")).to_have_text(f"{vested_total - settled_total:,}")
 
     await open_fragment(page, "validators")
-    await expect(find_cells(detail, "Status")).to_contain_text(["staked"] * 4)
+    pattern = re.compile("^staked(, but not connected)?$")  # they poll only during a round
+    await expect(find_cells(detail, "Status")).to_have_text([pattern] * 4)
     await cluster.client.append_entries([entries.RetireValidator(key)])
     await expect(detail.locator("tr", has_text=key)).to_contain_text("retired; free from round")
     await expect(find_value(page.locator("#counters"), "Validators")).to_have_text("3")

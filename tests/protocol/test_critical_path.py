@@ -172,8 +172,9 @@ def test_only_the_sums_of_a_failed_storage_node_are_recomputed(forgets):
     holders = {
         item.message.body.task_id: item.blob.holders for item in list_entries(pool, SumEntry)[::-1]
     }
-    reissues = list_entries(pool, ReissueTask)[split_count:]
-    assert {holders[item.task_id] for item in reissues} == {("storage-0",)}
+    task_ids = [item.task_id for item in list_entries(pool, ReissueTask)]
+    assert holders.keys().isdisjoint(task_ids[:split_count])  # splits of sums without a result
+    assert {holders[task_id] for task_id in task_ids[split_count:]} == {("storage-0",)}
 
 
 def test_each_join_node_in_turn_gets_all_sums_of_a_stalled_round():

@@ -83,13 +83,10 @@ def test_model_is_exact_with_false_rows_and_late_members():
     assert finish_round(start_round(2, dict.fromkeys(WORKERS[::3], "false-row"))).header.step
 
 
-def test_last_sum_is_split_soon_after_its_peers_although_its_declared_work_is_longer():
+def test_last_sum_is_replaced_soon_after_its_peers_although_its_declared_work_is_longer():
     pool = start_round(0, validator_bytes_per_s=1_000_000)
     key = pool.validator_keys[0]
     pool.is_entry_lost = lambda entry: isinstance(entry, SumEntry) and entry.message.key == key
     times_ms = finish_round(pool).diagnostics.timeline_ms
-    assert (
-        0
-        < times_ms["leaves_summed"] - times_ms["scored"]
-        < 2 * pool.machine.parameters.task_timeout_ms
-    )
+    timeout_ms = pool.machine.parameters.task_timeout_ms
+    assert timeout_ms - 500 < times_ms["leaves_summed"] - times_ms["scored"] < 2 * timeout_ms

@@ -51,6 +51,12 @@ def test_small_values_beside_large_ones_are_preserved_on_average(pattern):
     assert data[-16:-8] == ROW_GAINS.tobytes() and len(data) < 0.27 * values.nbytes
 
 
+def test_preview_has_the_same_bytes_on_every_platform():
+    values = (draw_integers(SEED, VALUE_COUNT, 2001) - 1000).astype(np.int16)
+    digest = compute_digest(encode_preview(SEED, ROUNDED, values, ROW_GAINS))
+    assert digest == "131a203b8f86aaaab735a95d27377d88d8e1bddd9d25ba46237c8d211965b350"
+
+
 def test_preview_of_whole_chunks_has_the_bytes_of_earlier_versions():
     values = (draw_integers(SEED, VALUE_COUNT, 2001) - 1000).astype(np.int16)
     values = np.pad(values, (0, -VALUE_COUNT % CHUNK_LENGTH))

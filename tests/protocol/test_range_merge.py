@@ -80,6 +80,7 @@ def test_provisional_sum_is_corrected_if_a_weight_changes_and_nobody_is_penalize
     run_until(pool, lambda: any(item.entry for item in merge.levels[0]))
     provisional = merge.levels[0][0]
     assert not pool.machine.committees.is_scored and not merge.inputs.total_weight
+    assert merge.mean is None
     release_entries(pool, held)
     body = finish_round(pool).body
     assert not body.updates[0].weight
@@ -213,7 +214,7 @@ def test_open_audits_delay_no_bundle_sum(content):
     sums, end_ms = attempt.merge.levels[0][:20], machine.time_ms + 2500
     run_until(pool, lambda: machine.time_ms > end_ms)
     assert all(item.entry or not item.is_open for item in sums)
-    assert not attempt.merge.inputs.total_weight
+    assert not attempt.merge.inputs.total_weight and attempt.merge.mean is None
     release_entries(pool, held)
     body = finish_round(pool).body
     assert {

@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from devtools.simulation import world
 from hearthline.coordinator.alerts import list_errors
-from hearthline.protocol.committees.entries import CloseWave, MeanEntry
+from hearthline.protocol.committees.entries import CloseWave, MeanEntry, ReissueTask, SumEntry
 from hearthline.protocol.entries import ReportEntry, SlowLinksEntry
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.rounds.slow_links import CUT_DELAY_MS, REPORT_LIFETIME_MS, SlowLinks
@@ -50,7 +50,7 @@ def test_only_the_sums_on_a_slow_node_are_recomputed():
     keys = pool.validator_keys
     pool.offline = {keys[item] for item in merge.levels[1][0].assigned_ms}  # they download nothing
     run_until(pool, lambda: not merge.unfinished_bundle_count)
-    version = machine.status_version
+    version, split_count = machine.status_version, len(list_entries(pool, ReissueTask))
     report_slow_node(pool)
     assert machine.status_version > version
 
@@ -61,6 +61,11 @@ def test_only_the_sums_on_a_slow_node_are_recomputed():
     assert list_holders() == {("storage-0",)}
     pool.offline = set()
     finish_round(pool)
+    holders = {
+        item.message.body.task_id: item.blob.holders for item in list_entries(pool, SumEntry)[::-1]
+    }
+    reissues = list_entries(pool, ReissueTask)[split_count:]
+    assert {holders[item.task_id] for item in reissues} == {("storage-0",)}
 
 
 def test_mean_of_a_slow_node_is_replaced():

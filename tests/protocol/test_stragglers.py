@@ -104,6 +104,14 @@ def test_sums_of_the_last_seconds_get_further_assignees_before_any_is_late():
     assert [task.draw_count for task in merge.levels[1]] == [2] * 3 + [3] * 3 + [4] * 3
 
 
+def test_few_bundle_sums_get_further_assignees_before_the_first_is_late():
+    pool = create_vetted_pool(40, jury_size=5)
+    pool.start_round(WORKERS[:2])
+    merge = pool.machine.committees.merge
+    run_until(pool, lambda: any(task.terms for task in merge.levels[0]))
+    assert [len(task.awaited) for task in merge.levels[0]] == [3]
+
+
 @pytest.mark.parametrize("is_reporting", [False, True])
 def test_summer_that_pauses_or_ignores_its_last_sum_costs_under_a_second(is_reporting):
     def measure_ms(has_fault):
