@@ -27,6 +27,12 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Packing updates](packed-updates.md)
 - [A storage node that lags](lagging-storage-nodes.md)
 - [Joining with a token](joining.md)
+- [Folded previews, and a validator's CPU and memory](previews.md)
+- [Bundles, corrections, and a vote that overlaps grace](bundles.md)
+- [The log around the deadline](log-under-load.md)
+- [The state machine's CPU time](state-machine-cost.md)
+- [The later runs on many machines](scale-runs.md)
+- [A small pool on a real task](small-pool.md)
 
 ## Protocol version 4
 
@@ -44,7 +50,6 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Limits from the same round](baseline-limits.md)
 - [Using the commit window](commit-window-use.md)
 - [The coordinators' event loops around the deadline](coordinator-loop.md)
-- [The state machine's CPU time](state-machine-cost.md)
 - [Copysets and warm connections](copysets.md)
 - [What a small pool costs in CPU time](cpu-efficiency.md)
 - [Sums that do not wait for a late member](estimated-weights.md)
@@ -61,15 +66,12 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Pay for partial shards](partial-shards.md)
 - [Version 3 under peak load](peak-load-3.md)
 - [Where the time of a full-size round goes](where-time-goes.md)
-- [The later runs on many machines](scale-runs.md)
 - [The coordinators' share of the last seconds](pipelined-appends.md)
-- [The log around the deadline](log-under-load.md)
 - [Locking leaves without waiting for backups](prefix-lock.md)
 - [One state machine for versions 2 and 3](protocol-version-3.md)
 - [Model exports that are correct or do not load](exports.md)
 - [Overlapping exports of ranges](range-exports.md)
 - [From the last reveal to the stored model](range-sums.md)
-- [Bundles, corrections, and a vote that overlaps grace](bundles.md)
 - [Refunding diluted pay](refunds.md)
 - [Following release 0.3.0 as a user](release-check-3.md)
 - [What a restore spends](restore-budget.md)
@@ -102,7 +104,6 @@ The code that these entries name is in commit 93f4bf7 or earlier.
 - [Pinned kernels against a tolerance](pinned-kernels.md)
 - [The pooled score, its evidence and its pay](pooled-score.md)
 - [Readers per update, waves and range sums](readers.md)
-- [Folded previews, and a validator's CPU and memory](previews.md)
 - [Replicas that disagree, and the database of version 1](replica-agreement.md)
 - [One stamp per reveal, and three copies before its receipt](reveal-stamps.md)
 - [Fetching single training rows](row-fetches.md)
