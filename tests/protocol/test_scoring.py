@@ -358,7 +358,10 @@ def test_shard_test_is_visibly_off_unless_references_separate(fields):
     assert score_update(TYPICAL._replace(excess=-1), rules=rules).deferral_reason is None
     noise = TYPICAL._replace(gain=TYPICAL.gain // 30, excess=0)
     assert score_update(noise, rules=rules).deferral_reason is DeferralReason.NO_GAIN
-    assert "shard test is off" in list_scoring_warnings(SPEC, opening)[-1]
+    warning = list_scoring_warnings(SPEC, opening)[-1]
+    assert "shard test is off" in warning
+    assert ("reference_workers" in warning) == (opening.procedure.mode == "open")
+    assert ("audit" in warning) == (opening.procedure.mode == "replayed")
     assert list_scoring_warnings(SPEC, OPENING) == []
 
 

@@ -237,10 +237,12 @@ def list_scoring_warnings(spec: ModelSpec, opening: RoundOpening) -> list[str]:
             "so limits and pay rates no longer follow the model; start a key of reference_workers"
         )
     if compute_rules(spec, opening, 0).min_excess is None:
+        effect = "a key that is not vetted is paid only once it passes an audit"
+        if opening.procedure.mode == "open":
+            effect = "only the round's own updates of reference_workers can set a limit"
         warnings.append(
             "the statistical shard test is off, because honest updates are not known to pass it; "
-            "under replayed training, the pay of keys that are not vetted is deferred, and under "
-            "open training, only the round's own updates of reference_workers can set a limit"
+            f"{effect}"
         )
     return warnings
 
