@@ -55,9 +55,30 @@ Repricing draws on later budgets, and waits until every claim has ended. One mec
 ## Where the audits come from
 
 A fixed share for claims lets free noise take that share, at nine replays per failure: an eighth would lengthen a newcomer's wait by 14% or more.
-So claims stand in the one queue, by the same priority as awards, except for failed tests of keys that have never passed an audit. Those get
-only audits that nothing else needs, and expire. An honest newcomer has other, pending updates, whose first audit promotes its claim.
-One without any loses it even without a flood, since a large pool has no spare audits: with a retention of 3 rounds, 20 simulated keys that left, or failed in all 8 rounds, vested nothing.
+So claims stand in the one queue, by the same priority as awards. The exception is a *suspect* claim, for failed tests of a key that has never passed an audit.
+At first those got only spare audits, and expired after 24 rounds. A large pool has no spare audits, so [honest ones expired without any flood](bugs/newcomer-claims-expire.md).
+
+Now their share follows their results. They keep their rank while a credit lasts: a failed audit of one costs 64, and any other audit earns 1. Noise thus takes 1 audit in 65, and honest claims use no credit.
+
+`benchmarks.vested_pay --workers 600 --validators 40 --newcomer-round 1 --rounds 40`, seeds 71-73, on which the rule was also chosen:
+
+| Mean rounds to a first vested pay | 216 keys from round 1 | 10 later newcomers |
+|---|---|---|
+| Only spare audits | 13.0, 13.5, 12.3 | 17.6, 17.4, 17.3 |
+| A full credit at the launch, for half of a round's audits (seed 71) | 14.1 | 18.4 |
+| The same, but not for keys with pending pay, whose first audit promotes their claim | 14.0, 14.2, 14.0 | 18.5, 17.8, 18.6 |
+| **The credit starts at one audit, and ends at a quarter of a round's** | 13.0, 13.7, 12.6 | 18.0, 17.7, 18.1 |
+| The same, with a first-audit factor of 18 instead of 16 | 13.0, 13.7, 12.6 | 17.6, 17.6, 17.9 |
+
+I had guessed that keys with pending pay caused the second row's delay. It was the initial credit, which cheaters spent at once. Some delay remains, since honest claims that used to expire now need audits.
+The last row only moves that delay to established keys, so the factor stays. With `--noise 60` and seed 71, the two means went from 13.0 and 16.0 to 13.2 and 18.6.
+
+Without any expiry, a flood would fill `total_budget` long before its end, and its audits would spend the rest on validators. So old suspect claims still expire when the budget lacks room,
+but only once audits have shown a flood. That count follows from the transfers, so `verify` repeats it. With only the credit's audits, showing a flood took so long
+that validators' pay during the pause cost honest keys 0.3%. Up to eight such audits therefore need no credit while room is short.
+
+The price: a period's [refunds](#refunds-for-claims) wait for all of its claims. A flood now delays them until its claims are audited or evicted, and no longer for at most 24 rounds.
+Their shares and samples are kept for as long. Refunding the other tiers first would end that, and is not built.
 
 ## When the shard test cannot tell
 

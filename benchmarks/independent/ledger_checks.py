@@ -131,7 +131,8 @@ def check_claims(history):
         totals[number] = sum(i["deferred_reward"] for c in claims.values() for i in c.values())
     for status in history.list_responses("/v1/status"):
         number = status["round_number"] - (status["phase"] != "final")
-        may_expire = number > body["opening"]["parameters"]["slot_retention_rounds"]
+        records = (item for index, item in history.records.items() if index <= number)
+        may_expire = any(item["body"]["refund_inputs"]["expired_keys"] for item in records)
         difference = totals[number] - status["deferred_amount"]
         is_equal = difference == 0 or (may_expire and difference > 0)
         check("P3", is_equal, "deferred pay is the sum of the claims", totals[number], status)

@@ -17,6 +17,7 @@ from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.ledger.audit_queue import list_audit_queue
 from hearthline.protocol.ledger.backlog import select_separate_keys
 from hearthline.protocol.ledger.refunds import Award
+from hearthline.protocol.ledger.suspects import compute_max_credit
 from hearthline.protocol.ledger.vesting import Deferral, VestingLedger
 from hearthline.protocol.records import RoundBody, RoundHeader, RoundOpening
 from hearthline.protocol.rounds.established import EstablishedWorkers
@@ -93,6 +94,7 @@ class StudyLedger(msgspec.Struct):
             (),
             separate_keys=select_separate_keys(opening, body.updates, len(vesting.accounts)),
             deferrals=deferrals,
+            max_suspect_credit=compute_max_credit(opening),
         )
         body = replace(body, audits=audits, transfers=transfers)
         self.established.add_round(body, header)

@@ -7,15 +7,21 @@ from msgspec.structs import replace
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK
 from devtools.simulation import world
+from devtools.simulation.histories import list_problems
+from hearthline.protocol.ledger.suspects import FLOOD_THRESHOLD
+from hearthline.protocol.training.procedure import TrainingConfig
 from tests.protocol.test_deferred_pay import (
     DIVERGED_COPY,
     DIVERGED_WORK,
     KEYS,
     REFERENCE_KEY,
+    SYBILS,
     check_money,
     run_rounds,
     sum_earned,
 )
+from tests.protocol.test_evidence import change_value
+from tests.support.operations import sign_record
 
 NEWCOMERS = world.build_keys("newcomer", 5)
 ROUND_REWARD = 10**6
@@ -23,19 +29,62 @@ FULL_ROUND_PAY = 0.9 * ROUND_REWARD * 30 / 31  # of KEYS
 
 
 @pytest.mark.parametrize(
-    ("later_work", "is_paid"),
-    [(None, False), (DIVERGED_WORK, False), (HONEST_WORK, True)],
-    ids=["leaves", "fails again", "passes"],
+    "later_work", [None, DIVERGED_WORK, HONEST_WORK], ids=["leaves", "fails again", "passes"]
 )
-def test_newcomers_claim_expires_behind_other_audits_unless_an_update_passes(later_work, is_paid):
-    study = run_rounds([], slot_retention_rounds=2)
+def test_newcomers_claim_is_paid_although_audits_have_a_backlog(later_work):
+    study = run_rounds([], slot_retention_rounds=2, training=TrainingConfig())
     study.pool.vet_workers(KEYS)
-    for work in (DIVERGED_WORK, later_work, later_work):
-        newcomers = dict.fromkeys(NEWCOMERS if work else (), work)
-        study.run_round(dict.fromkeys([*KEYS, REFERENCE_KEY], HONEST_WORK) | newcomers)
+    works = dict.fromkeys([*KEYS, REFERENCE_KEY], HONEST_WORK)
+    record = study.run_round(works | dict.fromkeys(NEWCOMERS, DIVERGED_WORK))
+    assert record.header.deferred_count == len(NEWCOMERS)
+    while not all(study.vested_amounts[key] for key in NEWCOMERS):
+        study.run_round(works | dict.fromkeys(NEWCOMERS if later_work else (), later_work))
+        assert len(study.pool.machine.pool.vesting.accounts) >= len(KEYS)
+        assert len(study.records) < 50
     study.run_remaining_audits()
-    earned_amount = sum(map(sum_earned(study.records).get, NEWCOMERS))
-    assert earned_amount > 0 and study.sum_vested(NEWCOMERS) == earned_amount * is_paid
+    assert study.vested_amounts == sum_earned(study.records)
+    check_money(study)
+
+
+def run_flooded_round(sybil_count, **overrides):
+    """Run a round in which NEWCOMERS and `sybil_count` copies fail a test."""
+    options = {"round_reward": ROUND_REWARD, "slot_retention_rounds": 1} | overrides
+    study = run_rounds([], **options)
+    study.pool.vet_workers(KEYS[:8])
+    works = dict.fromkeys(SYBILS[:sybil_count], DIVERGED_COPY)
+    works |= dict.fromkeys(NEWCOMERS, DIVERGED_WORK)
+    study.run_round(dict.fromkeys([*KEYS[:8], REFERENCE_KEY], HONEST_WORK) | works)
+    return study
+
+
+@pytest.mark.parametrize(
+    ("sybil_count", "total_budget"),
+    [(30, 0), (30, 10 * ROUND_REWARD), (FLOOD_THRESHOLD - 1, ROUND_REWARD // 4)],
+    ids=["flood without a budget", "flood with room", "few cheaters without room"],
+)
+def test_no_claim_expires_unless_a_flood_fills_total_budget(sybil_count, total_budget):
+    study = run_flooded_round(sybil_count, total_budget=total_budget)
+    study.run_remaining_audits()
+    assert not any(record.body.refund_inputs.expired_keys for record in study.records)
+    assert study.sum_vested(NEWCOMERS) == sum(map(sum_earned(study.records).get, NEWCOMERS)) > 0
+    assert study.sum_vested(SYBILS) == 0
+    check_money(study)
+
+    index = len(study.records) // 2 + 1
+    records = study.records[:index]
+    audited = {audit.target.shard.worker for item in records for audit in item.body.audits}
+    key = next(key for key in (*NEWCOMERS, *SYBILS[:sybil_count]) if key not in audited)
+    forged = change_value(records[-1], "body.refund_inputs.expired_keys", lambda _: (key,))
+    forged = sign_record(forged, study.pool.secret, study.pool.machine.pool_id)
+    problems = list_problems(study.pool.genesis_json, [*records[:-1], forged])
+    assert f"round {index}: no claim of {key} can expire" in problems
+
+
+def test_flood_that_fills_total_budget_expires_the_claims_of_newcomers_too():
+    study = run_flooded_round(30, total_budget=ROUND_REWARD // 2)
+    study.run_remaining_audits()
+    expired_keys = {key for item in study.records for key in item.body.refund_inputs.expired_keys}
+    assert expired_keys.intersection(NEWCOMERS) and expired_keys <= {*NEWCOMERS, *SYBILS}
     check_money(study)
 
 

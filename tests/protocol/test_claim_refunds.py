@@ -7,6 +7,7 @@ from devtools.pay_study import FALSE_WORK, HONEST_WORK, PayStudy, Work
 from devtools.simulation import histories, world
 from hearthline.protocol import entries
 from hearthline.protocol.committees.records import AuditTarget
+from hearthline.protocol.entries import SetParameters
 from hearthline.protocol.ledger.claim_periods import RoundShares, Share, Tier
 from hearthline.protocol.ledger.refunds import RefundLedger
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
@@ -138,19 +139,24 @@ def test_share_that_has_vested_is_not_refunded_when_its_key_fails(vested_amount,
 
 @pytest.fixture(scope="module")
 def flooded_study():
-    """Sybils' claims expire, since proven keys need all audits."""
+    """Sybils' claims expire, since `total_budget` needs their room once some have failed."""
     options = {"slot_retention_rounds": 1, "replays_per_validator": 2, "total_budget": 10**8}
     study = run_mixed_round(DIVERGED_COPY, **options | {"full_reward_worker_count": 8})
     works = dict.fromkeys(KEYS, HONEST_WORK)
     for _ in range(3):
         study.run_round(works)
+    machine = study.pool.machine
+    budget = machine.pool.progress.spent_amount + machine.pool.progress.claimed_amount
+    study.pool.propose_entry(SetParameters(replace(machine.parameters, total_budget=budget)))
     finish_audits(study)
     return study
 
 
 def test_expired_claims_are_refunded_to_the_others(flooded_study):
     records = flooded_study.records
-    assert {key for item in records for key in item.body.refund_inputs.expired_keys} == {*SYBILS}
+    expired_keys = {key for item in records for key in item.body.refund_inputs.expired_keys}
+    audits = [audit for item in records for audit in item.body.audits if not audit.is_passed]
+    assert set() < expired_keys == {*SYBILS} - {audit.target.shard.worker for audit in audits}
     rewards = {item.commit.key: item.reward for item in records[0].body.updates}
     claim, total = sum_earned(records[:1])[KEYS[0]], sum_earned(records)[KEYS[0]]
     refund = flooded_study.vested_amounts[KEYS[0]] - total

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from devtools.pay_study import HONEST_WORK, PayStudy, Work
 from devtools.simulation import world
 from hearthline.protocol import entries
+from hearthline.protocol.ledger.suspects import FAILED_AUDIT_COST
 from hearthline.protocol.scoring.decisions import DeferralReason, NoWeightReason
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.protocol.test_pay import create_study, get_rewards, list_problems
@@ -76,7 +77,7 @@ def test_false_update_is_not_merged_and_does_not_vest_by_the_audit_of_another():
 
 
 def test_half_of_a_claim_for_several_updates_needs_a_second_audit():
-    study = run_rounds([DIVERGED_WORK] * 3, replays_per_validator=8, slot_retention_rounds=1000)
+    study = run_rounds([DIVERGED_WORK] * 3, replays_per_validator=8)
     study.run_remaining_audits()
     transfers = [item for record in study.records for item in record.body.transfers]
     shares = {round(item.vested / item.released, 3) for item in transfers if item.released}
@@ -112,13 +113,16 @@ def run_beside_sybils(sybil_count, round_count, **overrides):
     return study
 
 
-def test_claims_of_sybils_dilute_no_pay_take_no_needed_audit_and_expire():
-    control, study = (run_beside_sybils(count, 6, slot_retention_rounds=2) for count in (0, 60))
+def test_claims_of_sybils_dilute_no_pay_and_take_only_their_share_of_the_audits():
+    control, study = (run_beside_sybils(count, 6) for count in (0, 60))
     assert all(sum_earned(study.records)[key] == sum_earned(control.records)[key] for key in KEYS)
-    for number, record in enumerate(study.records[1:], 2):
-        targets = [item.target for item in record.body.audits if item.target.round_number < number]
-        assert set() < {target.shard.worker for target in targets} <= set(KEYS)
-    assert 2 * 60 < len(study.pool.machine.pool.vesting.claims) <= 3 * 60
+    results = Counter(
+        audit.is_passed
+        for record in study.records
+        for audit in record.body.audits
+        if audit.target.round_number < record.header.round_number
+    )
+    assert 0 < results[False] <= 1 + results[True] // FAILED_AUDIT_COST
     check_money(study)
     study.run_remaining_audits()
     assert +study.vested_amounts == sum_earned(control.records)
@@ -144,7 +148,7 @@ def test_released_pay_never_exceeds_the_rewards_of_all_rounds():
 
 def test_released_pay_stays_within_the_total_budget():
     options = {"round_reward": 10**6, "full_reward_worker_count": 10, "replays_per_validator": 8}
-    study = run_rounds([DIVERGED_WORK] * 2, slot_retention_rounds=1000, **options)  # none expires
+    study = run_rounds([DIVERGED_WORK] * 2, **options)
     assert study.pool.machine.get_status().deferred_amount > 15 * 10**5
     parameters = replace(study.pool.machine.parameters, total_budget=15 * 10**5)
     study.pool.propose_entry(entries.SetParameters(parameters))

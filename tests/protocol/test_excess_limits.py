@@ -5,10 +5,12 @@ from unittest import mock
 import pytest
 from msgspec.structs import replace
 
+from devtools.pay_study import PayStudy, Work
 from devtools.simulation import world
 from devtools.simulation.histories import list_problems
 from hearthline.bench.coalition.view import build_typical_measurement
 from hearthline.protocol.committees.leaves import Leaf
+from hearthline.protocol.entries import AddData
 from hearthline.protocol.scoring.decisions import NoWeightReason
 from hearthline.protocol.scoring.explanations import explain_result
 from hearthline.protocol.scoring.measurements import ZeroReason
@@ -109,3 +111,11 @@ def test_verify_recomputes_the_limits(min_excess):
     record = replace(record, header=replace(record.header, excess_limits=limits))
     record = sign_record(record, pool.secret, pool.machine.pool_id)
     assert "excess_limits" in " ".join(list_problems(pool.genesis_json, [record]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-training-zeroes-new-script")
+def test_open_training_pays_updates_that_diverge_as_much_as_the_reference_update():
+    pool = create_pool(8, training=TrainingConfig(mode="open"), reference_workers=(REFERENCE_KEY,))
+    pool.propose_entry(AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
+    record = PayStudy(pool).run_round(dict.fromkeys(KEYS, Work(divergence_ratio=6)))
+    assert {update.zero_reason for update in record.body.updates} == {None}

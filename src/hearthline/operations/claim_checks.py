@@ -2,10 +2,11 @@
 
 import itertools
 from collections import defaultdict
-from collections.abc import Iterator, Set
+from collections.abc import Callable, Iterator, Set
 
 from hearthline.operations.tranche_checks import RecordedAward
 from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.ledger.suspects import compute_last_expiring_round, count_false_claims
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.ledger.vesting import MAX_CLAIM_COUNT
 from hearthline.protocol.records import RoundBody
@@ -25,6 +26,7 @@ class ClaimHistory:
         self._shared: defaultdict[PublicKey, list[RecordedAward]] = defaultdict(list)
         self._disputed: defaultdict[PublicKey, dict[int, int]] = defaultdict(dict)  # by round
         self._uncertain_rounds: dict[PublicKey, int] = {}  # the last whose claims may be gone
+        self._false_claim_count = 0
 
     def sum_amounts(self) -> int:
         """Return the most that can be deferred."""
@@ -63,9 +65,12 @@ class ClaimHistory:
             if max_amount is not None:
                 max_amount -= transfer.released
 
-    def add_claims(self, body: RoundBody) -> None:
+    def add_claims(self, body: RoundBody, is_proven: Callable[[PublicKey], bool]) -> None:
         """Add the round's claims, and remove those of the keys that have failed an audit."""
         number = body.opening.round_number
+        self._false_claim_count = count_false_claims(
+            self._false_claim_count, number, body.transfers, is_proven
+        )
         for update in body.updates:
             if update.replay and update.replay.is_contradicted:
                 self._disputed[update.commit.key][number] = update.deferred_reward
@@ -80,8 +85,9 @@ class ClaimHistory:
         """Apply the round's expired claims. One of `kept_keys` loses a claim only to a waiver."""
         number, parameters = body.opening.round_number, body.opening.parameters
         claim_count = len(self._shared) + sum(map(len, self._disputed.values()))
+        last_round = compute_last_expiring_round(body.opening, self._false_claim_count)
         for key in body.refund_inputs.expired_keys:
-            is_old = self.may_have_claim(key, number - parameters.slot_retention_rounds - 1)
+            is_old = self.may_have_claim(key, last_round)
             is_waived = self.may_have_claim(key, parameters.last_waived_round)
             is_expirable = key not in kept_keys and (is_old or claim_count > MAX_CLAIM_COUNT)
             if not (is_waived or is_expirable):

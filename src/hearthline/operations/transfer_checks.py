@@ -196,7 +196,8 @@ class PendingAmounts:
 
     def _check_keys(self, record: RoundRecord) -> Iterator[str]:
         body = record.body
-        self._claims.add_claims(body)
+        named_keys, is_proven = set(body.vetted_keys), self._established.is_proven
+        self._claims.add_claims(body, lambda key: key in named_keys or is_proven(key))
         if body.refund_inputs.expired_keys:
             kept_keys = self._established.list_proven_keys().union(
                 self.amounts,

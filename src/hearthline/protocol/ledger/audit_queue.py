@@ -10,7 +10,14 @@ from hearthline.protocol.committees.audits import (
     compute_settlement_margin,
 )
 from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.ledger.pending import AccountId, PendingAccount, build_separate_id, get_key
+from hearthline.protocol.ledger.pending import (
+    AccountId,
+    AccountIndex,
+    PendingAccount,
+    build_separate_id,
+    get_key,
+)
+from hearthline.protocol.ledger.suspects import compute_suspect_quota
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.records import RoundOpening
 
@@ -28,7 +35,7 @@ def list_audit_queue(
     The age lets a small amount of a departed key overtake the growing amounts of active ones.
     Postponed audits wait while there are others. Each one also lowers the priority of other updates
     of its round, whose model may be lost. Suspect claims of unproven keys cost nothing to make, so
-    they get only the audits that nothing else needs.
+    only as many keep their rank as `suspect_credit` covers. The others get spare audits.
     """
     accounts, number = ledger.accounts | ledger.claims, opening.round_number
     postponed = (account for account in accounts.values() if account.retry_round > number)
@@ -55,9 +62,13 @@ def list_audit_queue(
     first_ids = dict.fromkeys(disputed_ids[: max(1, count // _DISPUTE_BUDGET_DIVISOR)])
     main_ids: list[AccountId] = []
     suspect_ids: list[AccountId] = []
+    pending_keys = AccountIndex(ledger.accounts)  # whose claims follow the audit of their account
+    suspect_quota = compute_suspect_quota(opening, ledger.suspect_credit, ledger.false_claim_count)
     for account_id in (item for item in ranking if item not in first_ids):
         account = accounts[account_id]
         is_suspect = account.is_suspect and get_key(account_id) not in proven_keys
+        if is_suspect and (account.in_audit or get_key(account_id) not in pending_keys):
+            is_suspect, suspect_quota = suspect_quota <= 0, suspect_quota - 1
         (suspect_ids if is_suspect and not account.in_audit else main_ids).append(account_id)
     return [*first_ids, *_interleave_queue(accounts, main_ids, number), *suspect_ids]
 

@@ -39,6 +39,7 @@ from hearthline.protocol.ledger.pending import (
     get_key,
 )
 from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
+from hearthline.protocol.ledger.suspects import FAILED_AUDIT_COST, compute_last_expiring_round
 from hearthline.protocol.ledger.tranches import DRAW_LIMIT, Tranche
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.parameters import Parameters
@@ -74,6 +75,8 @@ class VestingLedger(msgspec.Struct):
     failed_keys: list[PublicKey] = []
     refunds: RefundLedger = msgspec.field(default_factory=RefundLedger)
     past_tolerances: list[tuple[int, float]] = []  # (last round, `audit_tolerance`), oldest first
+    suspect_credit: int = FAILED_AUDIT_COST  # limits the audits of suspect claims
+    false_claim_count: int = 0  # see `count_false_claims`
 
     @property
     def needs_audits(self) -> bool:
@@ -163,6 +166,7 @@ class VestingLedger(msgspec.Struct):
         deferrals: Sequence[Deferral] = (),
         shares: RoundShares | None = None,
         max_released_amount: int = DRAW_LIMIT,
+        max_suspect_credit: int = FAILED_AUDIT_COST,
     ) -> list[Transfer]:
         """Add a round's `awards` and `deferrals`, apply its `audits`, and return the transfers.
 
@@ -176,6 +180,9 @@ class VestingLedger(msgspec.Struct):
                 delay = RETRY_BACKOFF_FACTOR**account.stall_count
                 delay = min(delay, MAX_RETRY_DELAY)
                 account.retry_round = round_number + delay
+        queued_audits = (audit for audit in audits if audit.target.round_number < round_number)
+        credit = self.suspect_credit + sum(map(self._compute_credit, queued_audits))
+        self.suspect_credit = min(max(0, credit), max_suspect_credit)
         replayed_keys = {
             audit.target.shard.worker
             for audit in audits
@@ -253,7 +260,7 @@ class VestingLedger(msgspec.Struct):
         if not self.claims:
             return {}
         parameters, accounts = opening.parameters, AccountIndex(self.accounts)
-        oldest_round = opening.round_number - parameters.slot_retention_rounds
+        last_round = compute_last_expiring_round(opening, self.false_claim_count)
         expired: dict[PublicKey, bool] = {}
         for claim_id, claim in sorted(self.claims.items(), key=lambda item: not item[1].is_suspect):
             if claim.in_audit:
@@ -262,7 +269,7 @@ class VestingLedger(msgspec.Struct):
                     expired[key] = expired.get(key, False) or claim.dispute is not None
                     self._close_claim_audit(claim_id)
                 continue
-            is_old = claim.is_suspect and claim.next_tranche.first_round < oldest_round
+            is_old = claim.is_suspect and claim.next_tranche.first_round <= last_round
             if (is_old or len(self.claims) > MAX_CLAIM_COUNT) and not claim.dispute:
                 key = get_key(claim_id)
                 if not (key in accounts or is_proven(key)):
@@ -329,6 +336,11 @@ class VestingLedger(msgspec.Struct):
             if (claim := self.claims.get(claim_id)) and claim.audit_target == target:
                 return claim_id
         return separate_id if separate_id in self.accounts else key
+
+    def _compute_credit(self, audit: AuditResult) -> int:
+        """Return what `audit` adds to `suspect_credit`."""
+        claim = None if audit.is_passed else self.claims.get(self._find_account_id(audit.target))
+        return -FAILED_AUDIT_COST if claim and claim.is_suspect else 1
 
     def _add_deferrals(self, round_number: int, seed: Seed, deferrals: Sequence[Deferral]) -> None:
         """A disputed sample has its own claim, so that its audit replays that update."""

@@ -23,6 +23,7 @@ from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.ledger.backlog import describe_backlog, select_separate_keys
 from hearthline.protocol.ledger.claim_periods import RoundShares
 from hearthline.protocol.ledger.refunds import Award, RefundInputs
+from hearthline.protocol.ledger.suspects import compute_max_credit, count_false_claims
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.ledger.vesting import Deferral
 from hearthline.protocol.messages import HeaderStatement
@@ -267,6 +268,9 @@ def _settle_round(
     if workers.credible_amount:
         pool.progress.last_payout = workers.credible_amount + sum(rewards)
     transfers = _settle_awards(pool, round_, results, workers, sample_seed)
+    pool.vesting.false_claim_count = count_false_claims(
+        pool.vesting.false_claim_count, round_.number, transfers, pool.established.is_proven
+    )
     refund_inputs, expired = RefundInputs(), {}
     if round_.abandon_reason is None:
         audited_keys = {transfer.key for transfer in transfers}
@@ -340,6 +344,7 @@ def _settle_awards(
         separate_keys=select_separate_keys(opening, workers.body.updates, len(vesting.accounts)),
         deferrals=deferrals,
         shares=workers.shares,
+        max_suspect_credit=compute_max_credit(opening),
         max_released_amount=max_released_amount,
     )
     if round_.abandon_reason is None:
