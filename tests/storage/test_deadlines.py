@@ -149,7 +149,7 @@ async def test_reveal_is_stamped_without_the_log_and_uploaded_once(proxied_clust
     timely_upload = asyncio.ensure_future(cluster.upload_reveals([timely]))
     await asyncio.sleep((status.reveal_deadline_ms - status.now_ms) / 1000 + 2)
     received_size = sum(proxy.received_size for proxy in cluster.proxies.values())
-    assert len(timely.data) < received_size < 1.2 * len(timely.data)
+    assert len(timely.data) < received_size < 1.1 * len(timely.data)
     reader, writer = await cluster.send_prefix(late, len(late.data))
     cluster.processes.resume_node("coordinator-0")
     await timely_upload
