@@ -87,6 +87,11 @@ async def count_connections(cluster):
     return np.array([sum(storage_counts), coordinator_count], int)
 
 
+def measure_storage_cpu_s(cluster):
+    processes = (psutil.Process(cluster.processes.get_pid(name)) for name in cluster.names)
+    return sum(sum(process.cpu_times()[:2]) for process in processes)
+
+
 async def run_round(cluster, options, seed):
     template, count = build_update(cluster.build_update(), 0), options.workers
     burst_s = count / options.rate
@@ -118,8 +123,9 @@ async def run_round(cluster, options, seed):
         for thread in psutil.Process(cluster.processes.get_pid(name)).threads():
             with contextlib.suppress(ProcessLookupError):
                 os.sched_setaffinity(thread.id, cores)
-    initial_counts = await count_connections(cluster)
+    initial_counts, initial_cpu_s = await count_connections(cluster), measure_storage_cpu_s(cluster)
     await wait_until(lambda: all(map(Path.exists, paths)), burst_s + options.timeout_s + 120)
+    cpu_s = measure_storage_cpu_s(cluster) - initial_cpu_s
     for path in paths:
         cluster.processes.kill_node(path.name)
     storage_count, coordinator_count = await count_connections(cluster) - initial_counts
@@ -133,6 +139,7 @@ async def run_round(cluster, options, seed):
     print(
         f"{len(receipts_s)} of {count} acknowledged, {len(times_s) - len(receipts_s)} refused; "
         f"workers started up to {lags_s.max():.1f} s late; "
+        f"{1000 * cpu_s / len(receipts_s):.1f} ms of storage CPU per receipt; "
         f"last receipt {receipts_s.max() - deadline_s:+.1f} s from the deadline "
         f"(extended by {extension_ms} ms); new connections: {storage_count} to storage, "
         f"{coordinator_count} to the coordinator; receipts per second: {rates.tolist()}",
@@ -150,7 +157,7 @@ def main():
     parser.add_argument("directory", help="a directory for the nodes' data")
     parser.add_argument("--nodes", type=int, default=5)
     parser.add_argument("--workers", type=int, default=2000)
-    parser.add_argument("--rate", type=float, default=200, help="of reveals per second")
+    parser.add_argument("--rate", type=float, default=400, help="of reveals per second")
     parser.add_argument("--readers", type=int, default=3, help="of each logged reveal")
     parser.add_argument("--processes", type=int, default=2, help="for workers and readers")
     parser.add_argument("--timeout-s", type=float, default=30, help="after the deadline")

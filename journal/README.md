@@ -155,6 +155,7 @@ The code that these entries name is in commit 2b7f596 or earlier.
 - [The size of the source after protocol version 3](source-size.md)
 - [Step search against outer Nesterov momentum](step-search.md)
 - [Hedging without a retry storm](storage-hedging.md)
+- [The retry storm of 100,000 workers](retry-storm.md)
 - [CPU cost of receiving a reveal](storage-ingest.md)
 - [Bursts beyond a storage node's capacity](storage-overload.md)
 - [Timely reveals under overload](late-reveals.md)

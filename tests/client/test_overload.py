@@ -9,21 +9,29 @@ import ssl
 import time
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from aiohttp import web
 
 from devtools.simulation.virtual_time import run_in_virtual_time
 from hearthline import service
 from hearthline.client import connector, home_transport
+from hearthline.client.failover import NodeHealth
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
-from hearthline.client.storage_reveals import RevealUpload, UploadState
+from hearthline.client.storage_reveals import (
+    REPORTS_CONTENT_TYPE,
+    RevealUpload,
+    UploadReport,
+    UploadState,
+)
 from hearthline.coordinator import relay_api
 from hearthline.coordinator.concurrency import TaskCache
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.local.event_loop import create_server_loop
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
+from hearthline.storage import orphans
 from hearthline.storage.progress import ProgressReporter
 from tests.storage.test_reveal_client import RECEIPT, REVEAL, SIZE
 from tests.support.storage_cluster import wait_until
@@ -191,6 +199,57 @@ def test_search_among_silent_nodes_backs_off():
 
     run_in_virtual_time(upload_for_one_minute(), random.Random(0))
     assert 10 < request_count < 40
+
+
+@pytest.mark.parametrize("report_count", [1, 2, 3, 4, 9])
+def test_next_node_gets_the_reveal_within_2_s_of_the_last_report(report_count):
+    times_s, line = [], msgspec.json.encode(UploadReport(COPIED_STATE, 0, 500))
+
+    async def read_line():
+        await asyncio.sleep(0.5 if len(times_s) < report_count else 600)
+        times_s.append(asyncio.get_running_loop().time())
+        return line
+
+    async def send_request(name, method, *arguments, read_body, **options):
+        if name == "b":
+            return asyncio.get_running_loop().time() - times_s[-1]
+        content = SimpleNamespace(readline=read_line)
+        return await read_body(SimpleNamespace(content_type=REPORTS_CONTENT_TYPE, content=content))
+
+    transport = SimpleNamespace(send_request=send_request, placement=SimpleNamespace(sites={}))
+
+    async def upload_reveal():
+        return await RevealUpload(transport, REVEAL, bytes(SIZE), "ab", 0, 600).obtain_receipt()
+
+    assert 1.5 < run_in_virtual_time(upload_reveal(), random.Random(0)) <= 2.01
+
+
+@pytest.mark.parametrize(
+    ("is_overloaded", "is_open", "is_adopted"),
+    [(True, True, False), (True, False, True), (False, True, True)],
+)
+def test_overloaded_replica_adopts_only_from_a_receiver_without_an_open_port(
+    monkeypatch, is_overloaded, is_open, is_adopted
+):
+    monkeypatch.setattr(orphans, "is_port_open", lambda url: asyncio.sleep(0, is_open))
+    peers = SimpleNamespace(
+        urls={"a": ""}, health=NodeHealth(), send_request=lambda *_: asyncio.sleep(600)
+    )
+    context, entries = SimpleNamespace(peers=peers, start_task=asyncio.create_task), []
+
+    async def adopt_reveal(entry):
+        entries.append(entry)
+
+    async def watch_receiver():
+        heartbeats = SimpleNamespace(is_connected=True)
+        monitor = orphans.OrphanMonitor(
+            context, heartbeats, None, adopt_reveal, lambda: is_overloaded
+        )
+        monitor.record_copies(SimpleNamespace(receiver="a", entries=["entry"]))
+        await asyncio.sleep(10)
+
+    run_in_virtual_time(watch_receiver(), random.Random(0))
+    assert bool(entries) is is_adopted
 
 
 def list_transfers(decide_request, start_s, size=2**20):
