@@ -84,6 +84,7 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Joining etcd when a member's name does not resolve](unresolvable-peers.md)
 - [Stake only for exact values](unstable-values.md)
 - [Version 3 under random faults](version-3-fault-runs.md)
+- [Version 5 under faults](version-5-fault-runs.md)
 - [Version 3 on one machine: latency, default shards and learning](version-3-measurements.md)
 - [An independent review of version 3](version-3-review.md)
 - [Row checks that unrevealed commitments cannot thin](whole-row-checks.md)
