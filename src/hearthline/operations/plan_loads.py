@@ -7,6 +7,7 @@ import msgspec
 
 from hearthline.operations import plan_rates as rates
 from hearthline.protocol.arithmetic.previews import (
+    CHUNK_LENGTH,
     choose_preview_format,
     compute_preview_size,
     has_previews,
@@ -28,9 +29,7 @@ BURST_SHARE = 0.7  # of reveals, in the last quarter of the window, at a linearl
 MAX_BACKLOG_S = 30  # that a validator may need after the deadline to catch up with the burst
 SECONDS_PER_DAY = 86_400
 # A validator's mean (upload, download) of sums per round, in update sizes, under `range_merge`.
-_SUM_TRANSFERS = (9, 23)
-_PREVIEW_SUM_TRANSFERS = (7, 9)
-_PREVIEW_COPY_COUNT = 2
+_SUM_TRANSFERS = (7, 9)
 # Update sizes that cross a link in sequence: a sum (2), its ranges (5), their join (2), the mean to
 # the relays and a voter (3), and the model to its copies and a client (6).
 _FINAL_TRANSFER_COUNT = 18
@@ -67,6 +66,12 @@ class Deployment(msgspec.Struct, frozen=True, kw_only=True):
     def peak_share_per_s(self) -> float:
         """The share of a round's reveals that starts in its busiest second."""
         return 2 * BURST_SHARE / (self.parameters.reveal_window_ms / 4000)
+
+    @property
+    def packed_size(self) -> int:
+        """The bytes of a standard worker's file. Disks are sized for plain ones."""
+        is_packed = self.spec.value_count >= CHUNK_LENGTH
+        return round(self.update_size * (rates.PACKED_SHARE if is_packed else 1))
 
     @property
     def has_previews(self) -> bool:
@@ -113,7 +118,7 @@ class ValidatorLoad:
         self.update_count = count = compute_updates_per_validator(
             parameters, deployment.validator_count, deployment.worker_count
         )
-        uploads, downloads = _PREVIEW_SUM_TRANSFERS if deployment.has_previews else _SUM_TRANSFERS
+        uploads, downloads = _SUM_TRANSFERS
         self.update_counts = {True: screened_count, False: deployment.worker_count - screened_count}
         read_size = (
             sum(
@@ -199,25 +204,24 @@ class StorageLoad:
 
         upload_size = deployment.validator_count * validator.upload_size
         cpu_s = deployment.worker_count * rates.STORAGE_CPU_S_PER_REVEAL
-        written_size, copied_size = self.round_size + upload_size, self.round_size - revealed_size
+        packed_size = deployment.worker_count * deployment.packed_size
+        written_size = copy_count * packed_size + upload_size
+        copied_size = (copy_count - 1) * packed_size
         if deployment.has_previews:
             value_count = deployment.spec.value_count
-            preview_size = sum(
+            written_size += sum(
                 count * compute_preview_size(item, value_count, 0)
                 for is_screened, count in validator.update_counts.items()
                 if (item := choose_preview_format(parameters, value_count, is_screened=is_screened))
             )
-            copies_size = (min(copy_count, _PREVIEW_COPY_COUNT) - 1) * preview_size
-            written_size += preview_size + copies_size
-            copied_size += copies_size
             cpu_s += revealed_size * rates.PREVIEW_CPU_S_PER_BYTE
         cpu_s += written_size * rates.STORAGE_CPU_S_PER_WRITTEN_BYTE
         read_rate = min(validator.download_size * peak_share, parameters.validator_bytes_per_s)
         read_rate *= deployment.validator_count
-        receive_rate = (revealed_size + upload_size) * peak_share
+        receive_rate = (packed_size + upload_size) * peak_share
         factor = rates.BUSIEST_NODE_FACTOR
         self._written_size = written_size
-        self.sync_rate = factor * self.round_size * peak_share  # previews and sums get no fsync
+        self.sync_rate = factor * copy_count * packed_size * peak_share  # only updates are fsynced
         self._link_rate = factor * (copied_size * peak_share + max(receive_rate, read_rate))
         loopback_cores = cpu_s * peak_share + read_rate * rates.STORAGE_CPU_S_PER_READ_BYTE
         self._cores = factor * rates.NETWORK_CPU_FACTOR * loopback_cores

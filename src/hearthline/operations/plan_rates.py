@@ -6,6 +6,8 @@ STORAGE_CPU_S_PER_WRITTEN_BYTE = 2.6e-9  # receiving, checking, syncing and forw
 STORAGE_CPU_S_PER_READ_BYTE = 0.86e-9
 PREVIEW_CPU_S_PER_BYTE = 1.5e-9  # of the update
 
+PACKED_SHARE = 0.7  # of a trained update's size (journal/packed-updates.md)
+
 # benchmarks.validator_burst; without the model pass, which `evaluation_time_ms` describes
 VALIDATOR_CPU_S_PER_BYTE = 6.8e-9  # that it reads
 
