@@ -58,3 +58,15 @@ Once all nodes lagged, redirects and hedges sent many updates two to four times:
 
 **Questions.** Do 100,000 workers finish, now that clients wait for a busy node? How much of the storm's seal was the coordinators' handshakes? And does a second
 round, with audits and new colluders, fit the machines? Local runs drain their backlog, but have neither 100 nodes nor the delay between sites.
+
+**Many workers: 46.1 s,** and no collapse. The first client needed 43.2 s, and the last worker 48.9 s. `verify` passed in 152 s, no validator counted over 38 evaluations,
+and all 87 refused reveals had gone to the failed host. The hypervisor withheld 10-15% of the CPU time in this run.
+
+| Ends at, s | Seal | Scores | Leaf sums | Mean | Finality | 99% hold the model |
+|---|---|---|---|---|---|---|
+| | 31.6 | 34.5 | 37.8 | 38.6 | 40.1 | 46.1 |
+
+Until 5 s before the deadline, at 3,400 reveals a second, 99% were acknowledged within 3.7 s. The last 20,600 came with the crash, and the slowest of them waited 20 s for the log.
+The four remaining coordinators' loops were 82-93% busy for 30 s, although they accepted few connections. Applying the log had 14% of one's samples, and the rest is flat:
+stream frames, decoding and handlers. So the single loop is the limit, and the front-end processes that were not built are the next step. Once late, workers also moved their
+polls for the mean, which cost each storage node 130 connections a second.
