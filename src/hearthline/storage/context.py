@@ -186,6 +186,8 @@ class NodeContext:
                     self.job = job
                     self.means = {status.round_number: status.mean} if status.mean else {}
                     self.store.disk.reserved_size = RESERVED_MODEL_COUNT * job.initial_model.size
+                if previous and status.final_round_number > previous.final_round_number:
+                    self.store.clear_cache()
                 self._status = status
                 self._status_changed.notify_all()
 

@@ -177,6 +177,10 @@ class BlobStore:
         data = self._cache.get_blob(digest)
         return data if data and self._find_file(digest) else None
 
+    def clear_cache(self) -> None:
+        """Serve every blob from its file again, so that a read discovers a lost or damaged one."""
+        self._cache = MemoryCache(_CACHE_SIZE)
+
     def has_durable_copy(self, digest: Digest, location: Location) -> bool:
         """Return whether `digest` awaits no fsync, and stays for at least as long as `location`."""
         file = self._find_file(digest)
