@@ -70,3 +70,23 @@ Until 5 s before the deadline, at 3,400 reveals a second, 99% were acknowledged 
 The four remaining coordinators' loops were 82-93% busy for 30 s, although they accepted few connections. Applying the log had 14% of one's samples, and the rest is flat:
 stream frames, decoding and handlers. So the single loop is the limit, and the front-end processes that were not built are the next step. Once late, workers also moved their
 polls for the mean, which cost each storage node 130 connections a second.
+
+**The storm: 14.9 s without a fault, and 16.5 s in the second round, with the crash.** That is no better than before, on slower machines: training took 1.55 times as long, and the hypervisor
+withheld 11-14% of the CPU time instead of 5-7%. The runs are therefore no controlled comparison. Round 1 passed `verify` in 173 s. I stopped round 2's after about 220 s, so **that round is unverified**.
+
+| Ends at, s | Seal | Scores | Mean | Finality | First client | 99% | Last worker | Refused |
+|---|---|---|---|---|---|---|---|---|
+| Round 1 | 9.7 | 10.3 | 10.7 | 12.7 | 13.4 | 14.9 | 17.1 | 0 |
+| Round 2 | 7.7 | 9.1 | 12.4 | 14.4 | 15.1 | 16.5 | 20.0 | 12, all at the failed host |
+
+I had guessed that the handshakes cost the seal 3 s. They are gone (about 100 instead of 12,000), and the slowest reveals wait 0.3 s for the log instead of 2.3 s. But the seal came later.
+It now waits for 55 and 84 reveals that were answered after 5 s, mostly on a few busy machines: three nodes had 43 of the 84. They spent up to 10 s in a queue or on copies,
+while the mean machine was 38-72% busy. A worker now stays with a node that says it is busy, which ended the collapse, but may have lengthened this tail. A second round fits in memory, with 3.7 GB to spare.
+
+## What stands in the way
+
+1. **The seal waits for the busiest machine.** Storage shares its cores with validators at equal priority, and priorities were not tried. Nor do replicas take over from a node that is merely busy.
+2. **From the seal to 99% takes 5.2 s at best,** so 6 s needs both ends. The step vote takes 1.5-2 s, and delivery 2 s more. In round 2, range sums took 3.2 s, for a reason that I did not find.
+3. **100,000 workers** are limited by the coordinators' single loop.
+4. **40 MB updates** are limited by a storage loop's 150 MB/s on these tunnels. The changes against duplicates have not run on several machines, nor has the full 4,000.
+5. **`plan`** predicts 6.1, 19 and 15 s for the first client of the storm, the many workers and the eighth of the real size. They took 13-15, 44 and 42 s. Its rates need a fit to the final design.
