@@ -8,6 +8,7 @@ from msgspec.structs import replace
 
 from hearthline.coordinator.restore import HeldOutPolicy, LostHistory, compute_batch_usage
 from hearthline.protocol.entries import AddData, WithdrawData
+from hearthline.protocol.operator_entries import process_operator_entry
 from tests.support.simulation import create_pool
 
 INITIAL_STATE = create_pool(4).machine.pool
@@ -83,11 +84,11 @@ class History:
         roots = {segment.held_out_root for segment in self.state.data}
         lost = [item for item in self.segments if item.held_out_root not in roots]
         segment = next((item for item in lost if not item.is_withdrawn), None)
-        self.state.process_operator_entry(AddData(segment or self._build_segment()))
+        process_operator_entry(self.state, AddData(segment or self._build_segment()))
 
     def withdraw_data(self):
         index = self.rng.randrange(len(self.state.data))
-        self.state.process_operator_entry(WithdrawData(index))
+        process_operator_entry(self.state, WithdrawData(index))
         segment = self.state.data[index]
         self.segments[int(segment.held_out_root, 16)] = segment
 
@@ -141,12 +142,12 @@ def test_each_segment_skips_what_the_lost_rounds_can_have_used(policy, expected_
     state = restore_state(build_state(*segments[:2]), 11, policy, segments[:3])
     assert state.batches_per_round == 3
     for segment in segments[2:]:
-        state.process_operator_entry(AddData(segment))
+        process_operator_entry(state, AddData(segment))
     assert state.count_unused_batches() == expected_counts
 
 
 def test_complete_archive_skips_only_the_batches_of_its_open_round():
     state = build_state(build_segment(0, 1000, 1000))
     state.batch_usage = compute_batch_usage(state, 3, 2, LostHistory(1, is_complete=True))
-    state.process_operator_entry(AddData(build_segment(1, 1000, 1000)))
+    process_operator_entry(state, AddData(build_segment(1, 1000, 1000)))
     assert state.count_unused_batches() == [997, 1000]

@@ -38,6 +38,7 @@ from hearthline.protocol import entries
 from hearthline.protocol.crypto import get_public_key
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.operator_entries import process_operator_entry
 from hearthline.protocol.scoring.measurements import ScoringConfig
 from hearthline.protocol.version import PROTOCOL_VERSION
 from tests.coordinator.test_settlements import set_addresses
@@ -560,9 +561,9 @@ def test_lost_exports_count_at_the_highest_round_reward(tmp_path, factors):
     state = rebase_database(pool, path, LostHistory(11))
     for factor in factors:
         parameters = replace(PARAMETERS, round_reward=int(factor * ROUND_REWARD), total_budget=0)
-        assert state.process_operator_entry(entries.SetParameters(parameters)) is None
+        assert process_operator_entry(state, entries.SetParameters(parameters)) is None
     spent_amount = state.progress.spent_amount + state.progress.reserved_amount
-    assert state.process_operator_entry(entries.RecordSettlement(1, 3, is_paid=True)) is None
+    assert process_operator_entry(state, entries.RecordSettlement(1, 3, is_paid=True)) is None
     assert state.progress.spent_amount - spent_amount == 2 * max(1, *factors) * ROUND_REWARD
 
 

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from devtools.simulation.histories import list_problems
 from hearthline.protocol.batch_usage import BatchUsage, sort_round_batches
 from hearthline.protocol.entries import AddData, SetParameters, WithdrawData
+from hearthline.protocol.operator_entries import process_operator_entry
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import run_round
@@ -145,7 +146,7 @@ def test_loss_that_rises_with_added_data_is_no_plateau():
         return state.get_stop_reason()
 
     assert add_rounds(5) is None
-    state.process_operator_entry(AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
+    process_operator_entry(state, AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
     assert add_rounds(5, 38, 30, 29, 28, 27, 26, 25, 24) is None
     assert "plateau" in add_rounds(24, 25, 24, 24)
 

@@ -8,6 +8,7 @@ from hearthline.protocol import entries
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.messages import Receipt
+from hearthline.protocol.operator_entries import process_operator_entry
 from hearthline.protocol.pool_state import build_initial_state
 from hearthline.protocol.records import DisclosedBatches, Phase
 from hearthline.protocol.scoring.measurements import ZeroReason
@@ -193,7 +194,7 @@ def test_waiting_stake_is_drawn_once_every_serving_validator_has_left():
 def test_deposit_id_of_version_3_is_not_acknowledged_for_another_key(machine):
     first_key, second_key = machine.get_opening().validators[:2]
     for deposit_id in ("transfer-1", first_key):
-        machine.pool.process_operator_entry(entries.RegisterValidator(first_key, 1, deposit_id))
+        process_operator_entry(machine.pool, entries.RegisterValidator(first_key, 1, deposit_id))
     machine.pool.deposit_keys.clear()  # version 3 has none
     stakes = dict(machine.pool.stakes)
     assert apply_entry(machine, entries.RegisterValidator(first_key, 1, first_key)) is None

@@ -9,6 +9,7 @@ from devtools.simulation import histories, world
 from hearthline.protocol import entries
 from hearthline.protocol.committees.audits import Audit
 from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.operator_entries import process_operator_entry
 from hearthline.protocol.pool_state import decode_state
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.support.committees import get_answered_task, hold_replays
@@ -238,8 +239,8 @@ def test_exports_of_lost_rounds_may_have_paid_the_reserved_refunds():
         study.run_round(HONEST_WORKS | FALSE_WORKS)
     state = decode_state(pool.machine.get_checkpoint())
     paid_round = state.next_round_number
-    state.process_operator_entry(entries.SkipRounds(paid_round + 5))
+    process_operator_entry(state, entries.SkipRounds(paid_round + 5))
     state.final_round_number = paid_round + 5
     expected_amount = state.progress.spent_amount + 10**6 + state.vesting.refunds.reserved_amount
-    assert not state.process_operator_entry(entries.RecordSettlement(1, paid_round, is_paid=True))
+    assert not process_operator_entry(state, entries.RecordSettlement(1, paid_round, is_paid=True))
     assert state.progress.spent_amount == expected_amount

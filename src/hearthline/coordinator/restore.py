@@ -31,6 +31,7 @@ from hearthline.protocol.batch_usage import BatchUsage
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds, WithdrawData
 from hearthline.protocol.genesis import DataSegment, StorageNode
+from hearthline.protocol.operator_entries import process_operator_entry
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.scoring.measurements import MAX_GRADIENT_BATCH_COUNT
 
@@ -106,7 +107,7 @@ def rebase_database(pool: PoolDirectory, path: Path, history: LostHistory) -> Po
         usage = compute_batch_usage(state, open_round.batch_count, skip.next_round_number, history)
         for index, segment in enumerate(state.data):
             if segment.held_out_root in history.withdrawn_roots:
-                state.process_operator_entry(WithdrawData(index))
+                process_operator_entry(state, WithdrawData(index))
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
         state.batch_usage = usage
         state.membership.grants = {}  # a lost entry may have redeemed or revoked one
@@ -193,7 +194,7 @@ def _replace_storage_nodes(
         return max(node.token_version, logged.get(node.name, 0)) if keep_tokens else version
 
     nodes = tuple(replace(node, token_version=get_token_version(node)) for node in nodes)
-    state.process_operator_entry(SetStorageNodes(nodes))
+    process_operator_entry(state, SetStorageNodes(nodes))
     state.storage_version = version + 1  # it exceeds every token version
 
 

@@ -5,8 +5,9 @@ from collections.abc import Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 
+from hearthline.protocol.ledger.audit_samples import get_auditor_count
 from hearthline.protocol.ledger.transfers import Transfer
-from hearthline.protocol.ledger.vesting import RETRY_BACKOFF_FACTOR, get_auditor_count
+from hearthline.protocol.ledger.vesting import RETRY_BACKOFF_FACTOR
 from hearthline.protocol.parameters import Parameters
 
 

@@ -23,10 +23,10 @@ from hearthline.protocol.messages import (
     Reveal,
     Slot,
 )
+from hearthline.protocol.operator_entries import process_operator_entry, start_job
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import PoolState, build_initial_state
 from hearthline.protocol.records import (
-    Deadlines,
     DisclosedBatches,
     JobProgress,
     Phase,
@@ -38,6 +38,7 @@ from hearthline.protocol.records import (
 )
 from hearthline.protocol.rounds.finality import FinalityCache, finalize_round
 from hearthline.protocol.rounds.round import Round
+from hearthline.protocol.status import build_status, build_status_key
 
 FAST_TICK_MS = 50
 FAST_TICK_DURATION_MS = 60_000  # a round that is delayed for longer stops filling the log
@@ -230,49 +231,7 @@ class StateMachine:
 
     def get_status(self) -> Status:
         """Return the status at the time of the last batch."""
-        pool, round_ = self.pool, self._round
-        deadlines = round_.windows.deadlines if round_ else Deadlines(0, 0, 0, 0)
-        is_training = round_ is not None and round_.opening.capacity > 0
-        return Status(
-            protocol_version=pool.protocol_version,
-            version=pool.status_version,
-            now_ms=pool.time_ms,
-            round_number=round_.number if round_ else pool.final_round_number,
-            phase=round_.phase if round_ else Phase.FINAL,
-            model=round_.opening.model if round_ else pool.model,
-            job_number=(round_.opening if round_ else pool).job_number,
-            job_digest=(round_.opening if round_ else pool).job_digest,
-            next_job_number=pool.job_number,
-            draw_deadline_ms=deadlines.draw_deadline_ms,
-            commit_deadline_ms=deadlines.commit_deadline_ms,
-            send_by_ms=deadlines.send_by_ms,
-            reveal_deadline_ms=deadlines.reveal_deadline_ms,
-            extension_ms=round_.windows.extension_ms if round_ else 0,
-            commit_count=len(round_.submissions.commits) if round_ else 0,
-            reveal_count=len(round_.submissions.reveals) if round_ else 0,
-            ticket_bits=round_.submissions.admission.ticket_bits if round_ else 0,
-            recipe=round_.recipe if round_ else None,
-            mean=round_.committees.mean if round_ else None,
-            gradient=round_.committees.gradient if round_ else None,
-            storage_version=pool.storage_version,
-            coordinators_version=pool.membership.coordinators_version,
-            down_storage_nodes=self.get_down_storage_nodes(),
-            slow_storage_nodes=pool.get_slow_storage_nodes(),
-            congested_storage_nodes=pool.get_congested_storage_nodes(),
-            upload_grace_ms=round_.windows.upload_grace_ms if round_ else 0,
-            is_paused=pool.is_paused,
-            stop_reason=None if is_training else pool.get_stop_reason(),
-            spent_amount=pool.progress.spent_amount,
-            pending_amount=pool.vesting.pending_amount,
-            deferred_amount=pool.vesting.deferred_amount,
-            fallback_round_count=pool.fallback.round_count,
-            audit_warning=pool.audit_warning,
-            lost_rounds=pool.lost_rounds,
-            remaining_round_count=pool.remaining_round_count,
-            waiting_for=round_.describe_delay() if round_ else pool.get_opening_blocker(),
-            extensions=round_.windows.extensions if round_ else (),
-            is_overdue=round_ is not None and round_.overdue_ms >= 0,
-        )
+        return build_status(self.pool, self._round, self.get_down_storage_nodes())
 
     def get_opening(self) -> RoundOpening | None:
         """Return the opening of the open round."""
@@ -342,15 +301,7 @@ class StateMachine:
         return is_archived and self.pool.get_opening_blocker() is None
 
     def _get_status_key(self) -> tuple[object, ...]:
-        pool, round_ = self.pool, self._round
-        storage_key = (self.get_down_storage_nodes(), pool.get_slow_storage_nodes())
-        versions = (pool.storage_version, pool.membership.coordinators_version)
-        key = (pool.is_paused, pool.awaits_job, pool.job_number, *versions, *storage_key)
-        if round_ is None:
-            return (*key, pool.protocol_version, pool.lost_rounds)
-        progress = (round_.next_deadline_ms, round_.phase, round_.committees.mean, round_.recipe)
-        allowances = (pool.get_congested_storage_nodes(), round_.windows.upload_grace_ms)
-        return (*key, round_.number, round_.committees.gradient, *progress, *allowances)
+        return build_status_key(self.pool, self._round, self.get_down_storage_nodes())
 
     def _process_time(self, time_ms: int) -> None:
         elapsed_ms = max(0, time_ms - self.pool.time_ms)
@@ -414,13 +365,13 @@ class StateMachine:
                     return Refusal(ErrorCode.UNAVAILABLE, "payout_address_pattern has just changed")
             case entries.StartJob():
                 spec = self.list_jobs()[-1].model
-                return self.pool.start_job(entry, spec, self._count_open_batches())
+                return start_job(self.pool, entry, spec, self._count_open_batches())
             case entries.AbandonRound():
                 return self._abandon_round(entry)
             case _:
                 if isinstance(entry, entries.SkipRounds):
                     self._discard_round(entry.next_round_number)
-                return self.pool.process_operator_entry(entry)
+                return process_operator_entry(self.pool, entry)
         return None
 
     def _process_worker_entry(self, entry: _WorkerEntry) -> Outcome:

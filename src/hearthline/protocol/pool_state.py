@@ -1,4 +1,4 @@
-"""The state that outlasts a round, and the operator's entries that change it."""
+"""The state that outlasts a round."""
 
 from collections.abc import Iterable
 from typing import Literal
@@ -6,9 +6,7 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.protocol import entries
 from hearthline.protocol.batch_usage import BatchUsage
-from hearthline.protocol.committees.costs import CostModel, count_replay_tokens
 from hearthline.protocol.committees.records import AuditRequest
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.errors import ErrorCode, Refusal
@@ -18,7 +16,6 @@ from hearthline.protocol.genesis import (
     DataSegment,
     Genesis,
     Job,
-    ModelSpec,
     StorageNode,
     count_training_sequences,
 )
@@ -30,16 +27,10 @@ from hearthline.protocol.rounds.established import EstablishedWorkers
 from hearthline.protocol.rounds.fallback import FallbackState
 from hearthline.protocol.rounds.slow_links import SlowLinks
 from hearthline.protocol.rounds.storage_health import StorageHealth
-from hearthline.protocol.scoring.decisions import FallbackReason
 from hearthline.protocol.scoring.measurements import Measurement, Reference
-from hearthline.protocol.stakes import check_deposit
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
 from hearthline.protocol.training.stopping import TrainingProgress
 from hearthline.protocol.version import PROTOCOL_VERSION
-
-_CONCURRENT_CHANGE = Refusal(
-    ErrorCode.STALE_SEQUENCE_NUMBER, "another command changed the pool first; repeat this one"
-)
 
 
 class PoolState(msgspec.Struct, kw_only=True):
@@ -126,34 +117,6 @@ class PoolState(msgspec.Struct, kw_only=True):
         """Return the data segments of all jobs."""
         return [segment for job in self.list_job_progress() for segment in job.data]
 
-    def start_job(
-        self, entry: entries.StartJob, spec: ModelSpec, open_batch_count: int
-    ) -> Refusal | None:
-        """End the job of `spec`. An open round keeps its opening and its `BatchUsage`."""
-        job, latest = entry.job, self.list_job_progress(open_batch_count)[-1]
-        if self.protocol_version != PROTOCOL_VERSION:
-            return Refusal(ErrorCode.UPGRADE_REQUIRED, "run `hearthline pool upgrade` first")
-        if job.reference is None or job.replay_test is None:
-            return Refusal(ErrorCode.MALFORMED, "a job needs a reference and a replay_test")
-        if job.number != latest.number + 1 or len(entry.min_private_counts) != len(latest.data):
-            return _CONCURRENT_CHANGE
-        if any(map(int.__lt__, latest.private_batch_counts, entry.min_private_counts)):
-            message = "rounds have used held-out text that the job needs; repeat the command"
-            return Refusal(ErrorCode.STALE_SEQUENCE_NUMBER, message)
-        parameters = entries.SetParameters(entry.parameters, previous=entry.previous)
-        if refusal := self._set_parameters(parameters):
-            return refusal
-        self.ended_jobs += (replace(latest, last_round=self.next_round_number - 1),)
-        self.later_jobs += (job,)
-        time_ms = CostModel(spec, entry.previous).estimate_compute_ms(count_replay_tokens(spec, 1))
-        self.sequence_times_ms += (time_ms,)
-        usage = self.batch_usage
-        self.batch_usage = BatchUsage(dict(usage.used_counts), usage.lost_batch_count)
-        self.data, self.awaits_job = (), False
-        self._add_data(job.data)
-        self.reset_training()
-        return None
-
     def add_replay_time(self, request: AuditRequest) -> AuditRequest:
         """Time the audit of an earlier job by that job's model, or else it could seem stalled."""
         if (number := self.find_job_number(request.target.round_number)) == self.job_number:
@@ -197,7 +160,7 @@ class PoolState(msgspec.Struct, kw_only=True):
 
         Waiting stake is drawn at once if the quorum needs it: no round would end its delay.
         """
-        keys = [key for key, stake in sorted(self.stakes.items()) if self._is_active(stake)]
+        keys = [key for key, stake in sorted(self.stakes.items()) if self.is_stake_active(stake)]
         due_keys = [key for key in keys if self.stakes[key].first_round <= self.next_round_number]
         return tuple(due_keys if len(due_keys) >= self.parameters.quorum_size else keys)
 
@@ -249,7 +212,7 @@ class PoolState(msgspec.Struct, kw_only=True):
         if stake is None:
             return Refusal(ErrorCode.NOT_FOUND, f"key {key} has no stake")
         if (current := stake.unconfirmed or stake).release_round is None:
-            retired = replace(current, release_round=self._get_delayed_round())
+            retired = replace(current, release_round=self.get_delayed_round())
             self.stakes[key] = replace(stake, unconfirmed=retired) if stake.unconfirmed else retired
         return None
 
@@ -267,119 +230,6 @@ class PoolState(msgspec.Struct, kw_only=True):
         self.stakes[key] = replace(stake, amount=stake.amount - amount, is_ejected=True)
         return amount
 
-    def process_operator_entry(
-        self, entry: entries.OperatorEntry | entries.MembershipEntry
-    ) -> Refusal | None:
-        """Apply one of the operator's entries to the state that outlasts a round."""
-        match entry:
-            case entries.SetParameters():
-                return self._set_parameters(entry)
-            case entries.SetPaused():
-                return self._set_paused(entry.is_paused)
-            case entries.SetStorageNodes():
-                return self._set_storage_nodes(entry)
-            case entries.SetCoordinators():
-                return self.membership.set_coordinators(entry)
-            case entries.SetJoinGrant():
-                self.membership.set_grant(entry)
-            case entries.RedeemJoinGrant():
-                return self.membership.redeem_grant(entry, self.process_operator_entry)
-            case entries.RegisterValidator():
-                return self._register_validator(entry)
-            case entries.RetireValidator():
-                return self.retire_validator(entry.key)
-            case entries.ConfirmStakes():
-                return self._confirm_stakes(entry.keys)
-            case entries.VetWorkers():
-                self.established.vet_workers(entry.keys)
-            case entries.AwaitJob():
-                self.awaits_job = entry.is_waiting
-            case entries.AddData() | entries.WithdrawData() if entry.job_number != self.job_number:
-                return _CONCURRENT_CHANGE
-            case entries.AddData():
-                self._add_data(entry.segment)
-            case entries.WithdrawData():
-                return self._withdraw_data(entry.segment_index)
-            case entries.RecordSettlement():
-                return self._record_settlement(entry)
-            case entries.UpgradeProtocol() | entries.SetProtocolVersion():
-                return self._upgrade_protocol(entry)
-            case entries.SkipRounds():
-                self._skip_rounds(entry.next_round_number)
-            case entries.SkipMixedBatches():
-                roots = (segment.held_out_root for segment in self.data[1:])
-                self.batch_usage.raise_used_counts(dict.fromkeys(roots, entry.batch_count))
-        return None
-
-    def _set_parameters(self, entry: entries.SetParameters) -> Refusal | None:
-        if entry.is_initial and self.storage_nodes:
-            return None
-        if entry.previous not in (msgspec.UNSET, self.parameters):
-            return _CONCURRENT_CHANGE
-        if (number := entry.parameters.last_waived_round) >= self.next_round_number:
-            return Refusal(ErrorCode.WRONG_ROUND, f"last_waived_round ({number}) has not opened")
-        tolerance = self.parameters.audit_tolerance
-        if entry.parameters.audit_tolerance != tolerance:
-            self.vesting.past_tolerances.append((self.next_round_number - 1, tolerance))
-        if self.restored_round_reward:  # the operator repeats the lost changes
-            reward = entry.parameters.round_reward
-            self.restored_round_reward = max(self.restored_round_reward, reward)
-        self.parameters = entry.parameters
-        return None
-
-    def _set_paused(self, is_paused: bool) -> Refusal | None:
-        if not is_paused:
-            if self.protocol_version != PROTOCOL_VERSION:
-                return Refusal(
-                    ErrorCode.UPGRADE_REQUIRED,
-                    f"the pool has protocol version {self.protocol_version}; run "
-                    "`hearthline pool upgrade` before resuming it",
-                )
-            self.awaits_validators = self.awaits_job = False
-            if self.progress.plateau_round_count >= self.parameters.plateau_rounds:
-                self.progress.plateau_round_count = 0
-        self.is_paused = is_paused
-        return None
-
-    def _add_data(self, segment: DataSegment) -> None:
-        if all(segment.held_out_root != known.held_out_root for known in self.data):
-            usage = self.batch_usage
-            usage.raise_used_counts({segment.held_out_root: usage.lost_batch_count})
-            self.data += (segment,)
-            self.progress.defer_plateau(self.parameters)
-
-    def _withdraw_data(self, index: int) -> Refusal | None:
-        if index >= len(self.data):
-            message = f"segment_index is {index}, expected 0 to {len(self.data) - 1}"
-            return Refusal(ErrorCode.NOT_FOUND, message)
-        segment = replace(self.data[index], is_withdrawn=True)
-        self.data = (*self.data[:index], segment, *self.data[index + 1 :])
-        return None
-
-    def _record_settlement(self, entry: entries.RecordSettlement) -> Refusal | None:
-        count = len(self.settled_rounds)
-        if 1 <= entry.number <= count:
-            return _CONCURRENT_CHANGE
-        if entry.number != count + 1:
-            return Refusal(ErrorCode.MALFORMED, f"number is {entry.number}, expected {count + 1}")
-        settled_round = self.settled_rounds[-1] if count else 0
-        last_round = entry.last_round
-        is_export = entry.is_paid and not count
-        is_lost = any(first <= last_round <= last for first, last in self.lost_rounds)
-        if is_export and is_lost:
-            last_round = min(last_round, self.final_round_number)
-        if not settled_round <= last_round <= self.final_round_number:
-            return Refusal(
-                ErrorCode.WRONG_ROUND,
-                f"last_round is {entry.last_round}, but rounds up to {settled_round} are settled "
-                f"and rounds up to {self.final_round_number} are final",
-            )
-        self.settled_rounds.append(last_round)
-        if is_export:
-            self.count_lost_payouts(entry.last_round)
-        self.vesting.refunds.restored_refunds = []
-        return None
-
     def count_lost_payouts(self, paid_round: int) -> None:
         """Spend the most that exports up to `paid_round` can have paid, if a restore lost it."""
         for first, last in self.lost_rounds:
@@ -391,94 +241,13 @@ class PoolState(msgspec.Struct, kw_only=True):
                 progress.prepaid_amounts = self.vesting.sum_amounts_by_key()
                 self.vesting.refunds.prepay_restored_claims()
 
-    def _upgrade_protocol(
-        self, entry: entries.UpgradeProtocol | entries.SetProtocolVersion
-    ) -> Refusal | None:
-        if entry.protocol_version != PROTOCOL_VERSION:
-            return Refusal(
-                ErrorCode.UPGRADE_REQUIRED,
-                f"the coordinators support protocol version {PROTOCOL_VERSION}, "
-                f"not {entry.protocol_version}",
-            )
-        if self.protocol_version == 1:
-            if isinstance(entry, entries.SetProtocolVersion):
-                return Refusal(ErrorCode.MALFORMED, "a version 1 pool needs `UpgradeProtocol`")
-            self._convert_version_1(entry)
-        if self.protocol_version < PROTOCOL_VERSION:
-            self.protocol_version, self.is_paused = PROTOCOL_VERSION, True
-        return None
-
-    def _convert_version_1(self, entry: entries.UpgradeProtocol) -> None:
-        configuration = entry.configuration
-        self.parameters, self.reference = configuration.parameters, configuration.reference
-        self.self_test, self.replay_test = configuration.self_test, configuration.replay_test
-        self.progress.spent_amount = entry.spent_amount
-        self.lost_rounds = entry.lost_rounds
-        row_trees = dict(enumerate(entry.row_trees))
-        self.data = tuple(
-            replace(segment, row_tree=row_trees.get(index, segment.row_tree))
-            for index, segment in enumerate(self.data)
-        )
-
-    def _skip_rounds(self, next_round_number: int) -> None:
-        skipped_count = max(0, next_round_number - self.next_round_number)
-        self.next_round_number += skipped_count
-        self.skip_batches(skipped_count * self.batches_per_round)
-        first = max([self.final_round_number, *(last for _, last in self.lost_rounds)]) + 1
-        if first < next_round_number:
-            self.lost_rounds += ((first, next_round_number - 1),)
-            # A lost round may have refuted a sample.
-            self.fallback.start_fallback(self.parameters, FallbackReason.RESTORE)
-
-    def _is_active(self, stake: Stake) -> bool:
+    def is_stake_active(self, stake: Stake) -> bool:
+        """Return whether `stake` is unretired and at least `minimum_stake`."""
         return stake.release_round is None and stake.amount >= self.parameters.minimum_stake
 
-    def _get_delayed_round(self) -> int:
+    def get_delayed_round(self) -> int:
+        """Return the round from which a deposit or a retirement takes effect."""
         return self.next_round_number + self.parameters.stake_delay_rounds
-
-    def _set_storage_nodes(self, entry: entries.SetStorageNodes) -> Refusal | None:
-        if not entry.nodes or len({node.name for node in entry.nodes}) < len(entry.nodes):
-            return Refusal(ErrorCode.MALFORMED, "nodes must be non-empty and have unique names")
-        if entry.previous not in (msgspec.UNSET, self.storage_nodes):
-            return _CONCURRENT_CHANGE
-        if entry.nodes != self.storage_nodes and not (entry.is_initial and self.storage_nodes):
-            self.membership.revoke_storage_grants(self.storage_nodes, entry.nodes)
-            self.storage_nodes = entry.nodes
-            self.storage_version += 1
-            self.storage_health.set_nodes(entry.nodes)
-        return None
-
-    def _register_validator(self, entry: entries.RegisterValidator) -> Refusal | None:
-        if entry.deposit_id in self.deposit_ids:
-            key = self.deposit_keys.get(entry.deposit_id)
-            if entry.key == (key or entry.deposit_id):
-                return None
-            owner = f"another key, {key}" if key else "a key that an earlier release did not store"
-            message = f"deposit ID {entry.deposit_id!r} is already recorded for {owner}"
-            return Refusal(ErrorCode.MALFORMED, f"{message}; a new deposit needs a new ID")
-        stake = self.stakes.get(entry.key, Stake(0, 0))
-        if refusal := check_deposit(stake, entry, self.parameters):
-            return refusal
-        self.deposit_ids.append(entry.deposit_id)
-        self.deposit_keys[entry.deposit_id] = entry.key
-        if self._is_active(stake):
-            first_round = stake.first_round
-        elif sum(map(self._has_served, self.stakes.values())) >= self.parameters.quorum_size:
-            first_round = self._get_delayed_round()
-        else:  # without a serving quorum no round would pass, so a delay would never end
-            first_round = self.next_round_number
-        self.stakes[entry.key] = Stake(stake.amount + entry.amount, first_round)
-        return None
-
-    def _confirm_stakes(self, keys: tuple[PublicKey, ...]) -> Refusal | None:
-        if unknown_keys := set(keys) - self.stakes.keys():
-            return Refusal(ErrorCode.NOT_FOUND, f"key {min(unknown_keys)} has no stake")
-        for key in keys:
-            self.stakes[key] = self.stakes[key].unconfirmed or self.stakes[key]
-        return None
-
-    def _has_served(self, stake: Stake) -> bool:
-        return self._is_active(stake) and stake.first_round < self.next_round_number
 
 
 def build_initial_state(

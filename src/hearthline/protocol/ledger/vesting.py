@@ -18,9 +18,7 @@ from functools import partial
 
 import msgspec
 
-from hearthline.protocol.committees.audits import (
-    compute_settlement_margin,
-)
+from hearthline.protocol.committees.audits import compute_settlement_margin
 from hearthline.protocol.committees.records import (
     AuditRequest,
     AuditResult,
@@ -28,6 +26,12 @@ from hearthline.protocol.committees.records import (
     SampleDispute,
 )
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
+from hearthline.protocol.ledger.audit_samples import (
+    SAMPLE_COUNT,
+    add_to_account,
+    attach_draws,
+    get_auditor_count,
+)
 from hearthline.protocol.ledger.claim_periods import RoundShares
 from hearthline.protocol.ledger.pending import (
     CLAIM_SUFFIX,
@@ -46,10 +50,6 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.sampling import draw_integers
 
-SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half
-# An audit needs only `audit_size` auditors if a failure would forfeit a held amount of at least
-# 1 / MAX_COLLATERAL_RATIO of the audited one, which far exceeds what colluding auditors can win.
-MAX_COLLATERAL_RATIO = 4
 RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is postponed for this ** n rounds
 MAX_RETRY_DELAY = 27  # rounds
 MAX_CLAIM_COUNT = 50_000  # beyond it, claims of keys without other pay expire, suspect ones first
@@ -190,7 +190,7 @@ class VestingLedger(msgspec.Struct):
         }
         self.pending_amount += sum(award.amount for award in awards)
         transfers, workers = [], [award.target.shard.worker for award in awards]
-        for key, (award, draws) in zip(workers, _attach_draws(awards, sample_seed), strict=True):
+        for key, (award, draws) in zip(workers, attach_draws(awards, sample_seed), strict=True):
             if key in replayed_keys:
                 transfers.append(_build_vesting(award.target, award.amount))
             else:
@@ -310,7 +310,7 @@ class VestingLedger(msgspec.Struct):
         """Make the refunds of `inputs` pending, and return one transfer per key."""
         refunds = self.refunds.issue_refunds(round_number, inputs)
         amounts: Counter[PublicKey] = Counter()
-        for refund, draws in _attach_draws(refunds, sample_seed, "refunds"):
+        for refund, draws in attach_draws(refunds, sample_seed, "refunds"):
             key = refund.target.shard.worker
             self._add_award(key, round_number, refund, draws, SAMPLE_COUNT)  # for several updates
             amounts[key] += refund.amount
@@ -346,14 +346,14 @@ class VestingLedger(msgspec.Struct):
         """A disputed sample has its own claim, so that its audit replays that update."""
         awards = [Award(item.target, item.amount) for item in deferrals]
         for deferral, (award, draws) in zip(
-            deferrals, _attach_draws(awards, seed, "deferrals"), strict=True
+            deferrals, attach_draws(awards, seed, "deferrals"), strict=True
         ):
             target = deferral.target
             account_id = build_separate_id(target) if deferral.dispute else target.shard.worker
             new_claim = PendingAccount(is_suspect=True, dispute=deferral.dispute)
             claim = self.claims.setdefault(build_claim_id(account_id), new_claim)
             claim.is_suspect &= deferral.is_suspect
-            _add_to_account(claim, round_number, award, draws, 1)
+            add_to_account(claim, round_number, award, draws, 1)
             self.deferred_amount += deferral.amount
 
     def _close_claim_audit(self, claim_id: AccountId) -> Tranche:
@@ -374,7 +374,7 @@ class VestingLedger(msgspec.Struct):
         amount = min(tranche.amount, max_amount)
         if pending_amount := amount // 2 if tranche.award_count > 1 else 0:
             awards = [Award(tranche.samples[1], pending_amount)]
-            award, draws = next(_attach_draws(awards, seed, "release", key))
+            award, draws = next(attach_draws(awards, seed, "release", key))
             self._add_award(key, round_number, award, draws, SAMPLE_COUNT)
         number, reason = tranche.samples[0].round_number, TransferReason.AUDIT_PASSED
         return Transfer(key, amount - pending_amount, 0, reason, number, released=amount)
@@ -399,7 +399,7 @@ class VestingLedger(msgspec.Struct):
     ) -> None:
         if (account := self.accounts.get(account_id)) is None:
             account = self.accounts[account_id] = PendingAccount()
-        _add_to_account(account, round_number, award, draws, award_count)
+        add_to_account(account, round_number, award, draws, award_count)
 
     def _vest_audited(self, account_id: AccountId, round_number: int) -> int:
         """Close the passed audit of `account_id`, and return the amount that vests."""
@@ -419,38 +419,6 @@ class VestingLedger(msgspec.Struct):
         if not account.amount:
             del self.accounts[account_id]
         return previous_amount - account.amount
-
-
-def get_auditor_count(parameters: Parameters, amount: int, collateral: int) -> int:
-    """Return the matching replays that vest `amount`, if a failure also forfeits `collateral`."""
-    has_collateral = collateral * MAX_COLLATERAL_RATIO >= max(1, amount)
-    return parameters.audit_size if has_collateral else parameters.first_audit_size
-
-
-def _add_to_account(
-    account: PendingAccount, round_number: int, award: Award, draws: Sequence[int], award_count: int
-) -> None:
-    """Add to the account's unaudited tranche, by weighted reservoir sampling."""
-    target, amount = award.target, award.amount
-    if (tranche := account.unaudited) is None:
-        tranche = account.unaudited = Tranche(0, round_number, 0, [target] * SAMPLE_COUNT)
-    first_draw, second_draw, part_draw = draws
-    tranche.add_part(target, amount, part_draw)
-    tranche.amount = total = tranche.amount + amount
-    tranche.award_count += award_count
-    if amount and first_draw % total < amount:
-        tranche.samples[0] = target
-    if amount and second_draw % total < amount:
-        tranche.samples[1] = target
-
-
-def _attach_draws(
-    awards: Sequence[Award], seed: Seed, *labels: str
-) -> Iterator[tuple[Award, Sequence[int]]]:
-    draws = draw_integers(seed, SAMPLE_COUNT * len(awards), DRAW_LIMIT, *labels)
-    columns = draws.reshape(-1, SAMPLE_COUNT).T.tolist()
-    columns.append(draw_integers(seed, len(awards), DRAW_LIMIT, "parts", *labels).tolist())
-    return zip(awards, zip(*columns, strict=True), strict=True)
 
 
 def _build_vesting(target: AuditTarget, amount: int) -> Transfer:
