@@ -1,9 +1,11 @@
+import pytest
+
 from devtools.simulation import world
-from hearthline.coordinator.alerts import list_errors
+from hearthline.coordinator.alerts import list_errors, list_warnings
 from hearthline.protocol import entries
 from hearthline.protocol.committees.entries import AddAssignees
 from tests.support.committees import run_until
-from tests.support.simulation import apply_entry, create_pool
+from tests.support.simulation import advance_time, apply_entry, create_pool
 
 
 def collect_errors(pool):
@@ -51,3 +53,19 @@ def test_absent_validator_that_blocks_a_round_raises_one_error():
     (error,) = list_errors(pool.machine, pool.machine.get_status(), disconnected_keys=[key])
     for text in ("is overdue", f"are not connected, including {key[:8]}.", "abandon-round"):
         assert text in error
+
+
+@pytest.mark.parametrize(
+    ("disconnected_count", "is_explained"), [(0, False), (1, False), (3, False), (4, True)]
+)
+def test_stalled_audits_raise_one_alert(disconnected_count, is_explained):
+    pool = create_pool(8)
+    pool.start_round(world.build_keys("worker", 100))
+    pool.run_until_final()
+    machine, keys = pool.machine, pool.validator_keys[:disconnected_count]
+    advance_time(machine, machine.time_ms + 10 * 15_000)  # no audit is answered
+    status = machine.get_status()
+    errors = " ".join(list_errors(machine, status, disconnected_keys=keys))
+    warnings = " ".join(list_warnings(machine, status, keys))
+    assert ("pending pay are waiting for validators" in errors) == is_explained
+    assert (f"Pay is waiting: {status.audit_warning}." in warnings) != is_explained

@@ -70,10 +70,9 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
         disconnected_keys = _list_disconnected_validators(machine, states)
         errors += list_errors(machine, status, states.starting, disconnected_keys)
         alerts = [Alert("error", text) for text in errors]
-        alerts += [Alert("warning", text) for text in _list_warnings(machine, status)]
-        if status.audit_warning and not disconnected_keys:
-            alerts.append(Alert("warning", f"Pay is waiting: {status.audit_warning}."))
-        alerts += [Alert("warning", text) for text in _list_site_warnings(coordinator, states)]
+        warnings = list(list_warnings(machine, status, disconnected_keys))
+        warnings += _list_site_warnings(coordinator, states)
+        alerts += [Alert("warning", text) for text in warnings]
         if header := await _read_last_header(coordinator):
             texts = (describe_fallback(header), describe_absent_workers(header, status))
             alerts += [Alert("warning", text) for text in texts if text]
@@ -125,6 +124,11 @@ def _list_disconnected_validators(
 def _list_validators(machine: StateMachine) -> Sequence[PublicKey]:
     opening = machine.get_opening()
     return opening.validators if opening else machine.pool.get_active_validators()
+
+
+def _lacks_auditors(machine: StateMachine, disconnected_keys: Sequence[PublicKey]) -> bool:
+    """A connected majority of the validators can end every audit."""
+    return bool(disconnected_keys) and 2 * len(disconnected_keys) >= len(_list_validators(machine))
 
 
 def _describe_validators(keys: Sequence[PublicKey], total_count: int, predicate: str) -> str:
@@ -198,7 +202,7 @@ def _describe_delay(
         yield _describe_validators(silent_keys, count, "have not answered")
     if disconnected_keys or silent_keys:
         yield "Have them restarted."
-    if disconnected_keys and 2 * len(disconnected_keys) >= count:
+    if _lacks_auditors(machine, disconnected_keys):
         amounts = {"pending": status.pending_amount, "deferred": status.deferred_amount}
         for name in filter(amounts.get, amounts):
             amount = format_amount(amounts[name], machine.parameters.reward_unit)
@@ -234,7 +238,10 @@ def _list_awaited_validators(registry: TaskRegistry, status: Status) -> list[Pub
     ]
 
 
-def _list_warnings(machine: StateMachine, status: Status) -> Iterator[str]:
+def list_warnings(
+    machine: StateMachine, status: Status, disconnected_keys: Sequence[PublicKey] = ()
+) -> Iterator[str]:
+    """Yield what can wait. If `disconnected_keys` stall the audits, their error names that pay."""
     may_reuse = machine.parameters.reuse_held_out
     if status.stop_reason:
         yield f"Training has stopped: {status.stop_reason}."
@@ -242,3 +249,5 @@ def _list_warnings(machine: StateMachine, status: Status) -> Iterator[str]:
         yield f"Data for {status.remaining_round_count} rounds is left: `hearthline pool add-data`."
     if opening := machine.get_opening():
         yield from (f"Scoring: {text}." for text in list_scoring_warnings(machine.spec, opening))
+    if status.audit_warning and not _lacks_auditors(machine, disconnected_keys):
+        yield f"Pay is waiting: {status.audit_warning}."
