@@ -29,3 +29,18 @@ admission then slowed down to the audit rate, until [version 4](bugs/k31-departe
 
 An established key's reservation changes no state: its shard seed is a hash of the round seed and the
 key. That saves 20,000 log entries per round.
+
+## Rules in version 5
+
+*Established* keys need no ticket: reference workers, vetted keys, and keys with recently paid updates. Their slots are held until the *cutoff*,
+which is the draw, but no earlier than 5 s or a quarter of the commit window. Slots that are still free then go to tickets. If keys compete,
+those with a recent update come first: a full shard counts for four rounds, up to `slot_retention_rounds` (24). Keys that have passed an audit
+hold up to 95% of the slots, and others up to `reserved_percent` (80%). In a pool that is 90% full, only the former renew theirs.
+
+Every other key sends a hashcash ticket. After `draw_percent` (5%) of the commit window, the lowest hashes
+win the open slots, so a key's chance follows its work and not its speed. Slots left over go to later
+tickets at once. The least difficulty is one bit below the last draw's cut-off, falls by one bit per round
+without demand, and is at least `min_ticket_bits` (12).
+
+A key that leaves keeps its pending pay until its audit, however long that takes. The ledger holds at most 50,000
+pending accounts beyond the capacity. Once it is full, each account that closes opens one slot.

@@ -46,3 +46,15 @@ failure.
 Yielding between optimizer steps would block a task for a whole step, and a second model would double the memory.
 The replay thread has a copy of the modules that shares the weights, and waits before each layer while a task is
 queued and after the seal. A task never waits for it; at most one backward pass runs beside the task.
+
+## Rules in version 5
+
+An auditor trains the update's shard with its round's model and procedure. It reports linear sketches of the
+result and of the optimizer's state, which the published update does not reveal. The audit passes if the
+first sketch is within that round's `audit_tolerance` of the one that storage computed from the update. An audit of an earlier
+round sketches the state under a new seed, so no record contains its answer. An auditor that repeats a sample's accusation counts neither for nor against any result.
+
+An audit draws consecutive validators of its first round's shuffle, starting where they were drawn least. It waits if the
+next one has no replay left. Each is drawn for `replays_per_validator` replays per round: 8, which `init` lowers to about 2
+for long shards. In a *small pool*, one with at most `committee_size` validators, it raises it to cover 12 workers. An unfinished audit continues in the next round,
+or after 3, 9, 27... rounds if nobody answers.

@@ -112,3 +112,28 @@ juries or step tasks. One thread of a machine with a load average near 150 on 32
 The re-statement makes three full passes per update with the same batch and model code. In alternating
 runs, bounded scoring at 350 updates was 29.3, 27.9 and 27.4 times as fast. At 84 updates it spends the
 same budget and is only 7 times as fast.
+
+## Rules in version 5
+
+A data segment with under 33% of the training sequences supplies the slice only if the round has no score batch of a larger one.
+With one or two score batches, segments that total at most a quarter or a sixth supply only step batches, unless two are due in one round.
+
+Limits follow the *reference*: a moving average of the measurements of the operator's `reference_workers`, or else of updates that were
+replayed in their own round. Without either, `hearthline status` warns. Limits relax for a round after the training procedure changes.
+
+| Deferral | Condition |
+|---|---|
+| `not_from_shard` | The excess is under about half of the reference's (the *shard test*). |
+| `no_gain` | The gain is below `-gain_margin`, about two standard errors. Without the shard test: it is not positive, or the own rows gain under a sixteenth of the reference's gain. |
+
+Credit is the gain, from a sixteenth up to 3 times the reference's. Within the margin `m` of zero it is `(gain + m)^2 / 4m`.
+The reward is proportional to credit, with or without weight. So is the weight of a merged update, up to 1.25 times the reference's; without gain it is 0.
+
+A partial shard's credit is at most that share of its gain. Beside full shards, it is paid for 0.9 x share x the median credit of the
+reference workers, or else of vetted keys, and at most for its credit / share. Per sequence, an eighth earned 0.86, and a half 0.89 (`benchmarks.partial_pay`).
+
+A validator has `evaluation_budget` (32) for gradients and screening. A screened update costs each seat at least 24 slice tokens and one row,
+and up to six rows in a round with few commitments.
+Every unvetted key is screened, so the budget limits a round's newcomers: to 63 per validator for the tiny model, and 16 with a large model's batches of 16.
+Further newcomers get `pool_full`; raise the budget or add validators. Vetted keys share a tenth of the screening, and only `max_workers` limits them.
+`scoring.mode = "exact"` uses a whole batch as the slice, and has no bound.

@@ -105,3 +105,17 @@ The first run also showed that step 0 was a single job whenever a round had prev
 | A shorter code for the mean | A real one has 8.8 bits of entropy per value, against the format's 10.1. Adaptive widths reach 9.4, and decoding Huffman codes would cost about what it saves. |
 | Deliver the mean of the early waves at the seal, and later only the difference | About 3 bits per value would remain, and 0.7 s be saved (calculated). It adds 40% to the bytes, just when the sums need the links. |
 | Fewer voters | A lead of 10 has the risk of a majority of 41, but needs nearly as many evaluations, and those of the slowest voters too. |
+
+## Rules in version 5
+
+A merged update has a weight of up to 1,023, by its credit. One validator downloads a *bundle* of updates as they
+arrive, and sums it once two agreeing reports estimate each weight. If a weight then changes, a later sum adds the difference. A late sum
+competes with up to six sums of its parts. Other validators add each wave's sums in up to 40 ranges of coordinates. Three storage nodes each join those and divide by the total weight,
+rounding to int16. If they cannot, the sums are repeated and sent to each of three nodes in turn.
+
+Votes measure the loss of step 0 and of each candidate step on another fresh batch, in up to four parts. The
+largest step wins that lowers the loss to within 0.03 nats of the best one's: after a greater overshoot, honest
+updates only undo the step and fail the shard test. If none does, the model is unchanged, the velocity is reset, and
+accepted updates are still paid. The model's bytes depend on neither CPU nor order.
+
+The vote starts on the mean of the estimates, except in a covered round or under open training. Finality needs every lock, and a vote on the mean of the locked weights.

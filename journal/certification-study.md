@@ -70,7 +70,7 @@ rounds need few updates. With 100 workers, a tenth of the updates stays unmerged
 | Dictionary, shards of 768 | 1304 | 2 | 6 | 966, 908, 966 | 100% | 0 of 30 |
 
 The attempts include halves and eighths of a shard. After an addition, they were made in rounds 4, 5, 6, 8, 11 and 16. No false update had weight, and nothing vested for one.
-[The manual](../docs/scoring.md#measured-results) has the first run by behavior. In release 0.4.0, 29-31% of the copies after an addition got pending pay, and 59-80% on mixed scripts.
+[The last section](#keys-that-always-cheat-by-behavior) has the first run by behavior. In release 0.4.0, 29-31% of the copies after an addition got pending pay, and 59-80% on mixed scripts.
 
 - The shard test was off for 3 rounds after the addition of 28%, and for 12 of 13 after that of 90%. It is the deferral of all unvetted keys in such rounds that stops copies, not a better test.
   On the headers it was off from the launch.
@@ -85,3 +85,22 @@ The attempts include halves and eighths of a shard. After an addition, they were
 
 See [K30](bugs/k30-first-order-credit.md). Per sequence, an eighth, a quarter and a half of a shard earned 0.86, 0.89 and 0.89 of a full one's pay
 (`partial_pay --seed 1402`, 30 rounds on the dictionary).
+
+## Keys that always cheat, by behavior
+
+Each behavior made 12 to 15 attempts, in rounds 1, 3 and 6. **None had weight, and nothing vested.**
+
+| Submits | Behaviors | Pending |
+|---|---|---|
+| Noise | `noise*` | 0 of 30 |
+| Public updates, or a gradient of other rows | `replay*`, `velocity-blend`, `public-gradient` | 0 of 75 |
+| Copies of fresh updates | `clone*`, `cached-proof`, `partial-proof`, `coalition-mean`, `best-prefix`, `false-declaration` | 0 of 123 |
+| Strong poison | `sign-flip`, `shuffled-tokens`, `cancelling-poison`, `buried-poison` | 0 of 60 |
+| Noise or copies that declare a partial shard | `noise`, `clone` | 0 of 54 |
+| Noise, copies or strong poison, in 6 of the 13 rounds after those additions | `noise`, `clone`, `coalition-mean`, `cancelling-poison` | 0 of 540 |
+| A copy plus gradients of its own shard | `own-gradient`, `cached-gradients` | 80%, 87% |
+| Mild poison | `faint-poison`, `minimal-poison` | 73%, 100% |
+| Poison on rare text | `atypical-sequence-poison`, `rare-*` | 67%, 97% |
+| Backdoors | `*backdoor` | 98% |
+
+Of 31,200 simulated updates whose rows fail half of their checks, 2% were pending.

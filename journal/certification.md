@@ -113,3 +113,21 @@ Release 0.4.0 took 36 and 21 s in a like run on 16 cores. The load differed, so 
 - One replay per validator at full size, but nine for 12 validators. `init` shortens the shards of such a pool.
 - An attacker who gives up a vetted key every 20 rounds keeps a pool in the fallback, which merges about 80 updates. That costs time, and no right answer.
 - An unvetted key is paid, but not merged. 400 validators with two replays each vet at most 200 keys a round.
+
+## Rules in version 5
+
+A replay needs the shard but not the update. So validators start at the cutoff, ahead of other audits, and report sketches once the
+commits have closed and disclosed the sketches' seed. They finish a partial shard from one of 8 to 64 checkpoints,
+within half of the reveal window; if a round has one, all its samples are reported only then, so that no key sees whether it is sampled.
+If an auditor's partial shards could take longer by `sequence_replay_us`, the challenge sets `requires_partial_shard_replay`, and only replayed ones are merged.
+The defaults do so below about 200 validators. With `sequence_replay_us` 0, keep `commit_window_ms` under 32 reveal windows: beyond that, a false partial shard can outlast its sample.
+
+| Commitments | Replayed | The round waits |
+|---|---|---|
+| *Covered*: as many as three quarters of `replays_per_validator` can audit, unless idle reservations led to a sample that has one of them. That is 12 in a small pool, and 66 for 400 validators with two replays each. | Each, by an audit. One that passes vests at once. | Until most auditors have answered, including a third of those of each key that reserved by the cutoff, and as long again. Below 7 validators, until absent ones could have been replaced. |
+| More | A secret *sample* of the eligible keys. What is left of that budget audits unvetted keys. | No: answers close when the update's leaf locks |
+
+If such an audit is still unfinished, two thirds of its first auditors confirm a vetted key's update. Any other gets no weight.
+
+The sample is sized so that `certification_size` (40) of its keys have only honest, present auditors: 98 keys with four auditors each for 400
+validators, and 54 with two for 12.

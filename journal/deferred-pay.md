@@ -89,3 +89,24 @@ unvetted key is deferred in such a round. These claims keep the place that the a
 
 A vetted key that skips its declarations loses no pay: its updates are deferred if they are screened, and pass their audits. Declarations
 protect only the audit queue, and only from newcomers.
+
+## Rules in version 5
+
+A deferred reward is a *claim*, which is not spent and dilutes no pending pay; an unvetted key's claim also dilutes no vetted key's. A key's claims share an audit. A pass releases them: one
+vests whole, and of several, half becomes pending. Released pay comes from what rounds have left unspent, or else from up to half of later rounds' budgets.
+
+A claim is *suspect* if all its updates failed a test, and its key has passed no audit. If the key has pending pay, the claim waits for that audit.
+Otherwise it is queued like pending pay, within a credit: each such audit that fails costs 64, and any other audit earns 1. The rest get spare audits.
+While `total_budget` lacks room, up to eight are queued without credit.
+
+The claim of a key without other pay or a passed audit expires in two cases:
+
+- The ledger has over 50,000 claims. The oldest suspect ones go first.
+- It is suspect and older than `slot_retention_rounds`, `total_budget` has no room for a `round_reward`, and audits show a flood: recently,
+  eight more keys without pending pay have failed one than new keys had a claim released.
+
+`total_budget` keeps room for every claim: training pauses until audits or expiries free enough. If its rest does not cover a round's pending pay and claims, all of them fall by one factor.
+
+Once a round's claims have all been audited or have expired, it is priced again without the failed and expired updates, if those exceed 2%.
+The difference is refunded as pending pay, from the same source as released pay. For example, a round pays for 30 keys, and 30 honest newcomers
+and 60 copies have claims: each claim is a third of the full rate, and the honest keys are refunded the other two thirds.

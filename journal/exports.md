@@ -57,3 +57,14 @@ A push that only adds files leaves a former adapter beside merged weights, where
 the former model files. `upload_folder` was not used, since it can split an upload into several commits. The mock takes all files inline, so LFS and Xet uploads are untested.
 
 `watch --evaluate` loads an export, and cuts each prompt from the tokens that training would use. It batches only prompts of one length, so no result depends on padding.
+
+## Rules in version 5
+
+Each export's `README.md` is a model card, with the pool, job, round and the calls that load it. `--adapter-only` omits the base model, and loads
+only with the card's calls, which name the base's revision.
+
+`--push` uploads an `--adapter-only` or `--merged` export to the Hugging Face Hub, with the credentials of `hf auth login` or `HF_TOKEN`. A new repository
+is private. One commit replaces the card and the model files of the push before; a repository with other content is refused. It is tested only against a mock of the hub.
+
+A multimodal export also loads in the checkpoint's own class. If that class renames layers, the
+adapter file has both names; otherwise it is the round's model file.

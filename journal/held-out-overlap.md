@@ -47,3 +47,33 @@ sums it would take nearly all, so it stops at half and says so.
 three of them new, because other added documents had made their n-grams public.
 
 **Limit.** A fragment of under about 12 tokens, at the edge of a held-out row, is not protected.
+
+## Rules in version 5
+
+Documents that differ only in case, whitespace, Unicode form or system prompt are duplicates. Whole
+documents are held out, chosen under the pool secret; texts over 32,768 characters count in sections.
+Variants of such a text are not recognized if a release up to 0.3.0 added it.
+One that the training text half repeats, or whose answer it has (unless over eight conversations share that), is not held out, unless that would halve the
+held-out data, which `init` reports.
+
+A round uses up to `gradient_batch_count` + 1 batches. `init` holds out 10% to 25% of the tokens, or
+`--held-out-percent`, and lowers `gradient_batch_count` until they last `max_rounds` or 50 rounds. It prints the epochs that those rounds allow.
+`add-data` holds out the same share, by a threshold on each document's hash, so regrouping files moves no document to the other side. If that gives under two batches or
+half of the share, it takes further documents. In a pool created before 0.5.0, it holds out 10%; give it the `--held-out-percent` of `init`.
+
+After an interrupted `add-data`, repeat it, or run it without files to finish it. To cancel it, give the number of its segment, which
+follows the last one of `list-data`, to `withdraw-data`. Until then, `add-data` refuses files that lack any of its documents, and names that
+number. Its training text may already have been uploaded, so it counts as public. After the restore of a backup, finishing it needs its files.
+
+`add-data` skips known documents. It also compares runs of 8 tokens with all held-out data, and
+drops a document that would publish a held-out passage under another field, unit or template.
+Shorter fragments and paraphrases are not recognized. The same comparison keeps public text out of the
+held-out data, but is then sampled and can miss short documents in an addition
+of gigabytes. Text is boilerplate if the pool has it over eight times, and so do over eight and over 1% of the added documents.
+Documents that are mostly boilerplate are held out only if too few others exist. Plain text of which half is public is held out without its public passages.
+Under a new prompt, a public answer is recognized only if it is unchanged and was published as an answer.
+One that is as frequent counts as a class label and can be
+held out. A withdrawn segment's documents can be added again, but those with text that a round disclosed
+are not held out again. If too few others are left, add new documents with them. `--field` and `--text-unit`
+default to those of all earlier additions, also withdrawn ones. While the round of a withdrawal is open, `add-data` drops
+the documents in that round's batches.

@@ -63,3 +63,32 @@ Seconds to build a segment with SmolLM2's tokenizer on four threads of a busy ma
 | 10 MB of 20-turn conversations | 7.5, 5.7, 8.2 | 8.4, 9.3, 15.8 |
 
 For text, the tokenizer's Rust code sets the speed; reading runs beside it.
+
+## Rules in version 5
+
+A directory's metadata, cache files, and test and validation files are skipped. So is a named `test` file beside a named `train` file, as in `data/*` or `data/*/*`;
+to publish it, name it alone. Among text files, "test" within a name counts only beside a `train` file or a data set card.
+
+A file's first record decides. If it has `text` and a conversation, only `text` is used, unless that renders the
+conversation. For a passage with a question, use `--field text --field question --answer-field answer`.
+
+A conversation also takes `system`, `system_prompt`, `history` and `tools` from its record. No other
+field is published. It is rendered by the model's chat template, or `--chat-template FILE`, and gets
+one padded sequence. Plain text is packed; `--text-unit` makes a `file`, `paragraph` or `line` one
+document. Every packed sequence starts with the tokenizer's begin token, if it adds one. Special tokens in text keep their IDs.
+Line endings become `\n`, and a text loses its leading blank lines and trailing whitespace.
+
+`init` and `add-data` print an example with its loss mask, and count whatever else they leave out or replace: records, fields, message keys, earlier reasoning,
+text that the tokenizer does not know, and the remainders of packing. They drop invalid records, documents with over 5% of unknown text, and conversations that are too long, have no answer, have a false `label` or
+`kto_tag`, or would lose a message, an image, their tools or their last reasoning. They refuse
+mostly unusable files, tokens without an embedding, and ambiguous data:
+
+| Ambiguous | Remedy |
+|---|---|
+| An `input`, `context`, `passage`, `choices`, `options`, `A`, `option_a`, `functions`, `history`, media field or later `text` that the detected fields omit | Name each field with `--field`. |
+| An answer whose text is a message list with further keys (dropped) | Remove those keys, or store the messages as a list. |
+| A `label` or `kto_tag` of 0 | Write `false` and `true`, or rename a class label. |
+| A text file beside `--field`, or one that starts with column names | Add its format's suffix, or publish it whole with `--text-unit`. |
+
+A CSV row is dropped if its quoted lines look like separate rows with unselected columns. A hub card may set
+the delimiter, quoting, encoding, column names and number of skipped lines; other options that change rows are refused.

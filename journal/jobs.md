@@ -75,3 +75,17 @@ continued. Four workers and a validator then shared the three cores: the workers
 
 A worker loads before it reserves, since an unused slot costs the next round's weight. With a
 large model, it can therefore miss the first round. Downloading during the round before would shorten that, and was not built.
+
+## Rules in version 5
+
+| | At the start of a job |
+|---|---|
+| Keys, stakes, balances, payout addresses, vetting, round numbers, the spent budget | Carry over. A pool that has spent its budget needs `--set total_budget=N`. |
+| Pending and deferred pay | Is still audited. Validators hold the earlier base model too, until those audits end. |
+| Shard, learning rate, replay counts and times, `gradient_batch_count` | Are fitted again, and printed. So are the windows, unless `sequence_replay_us` is 0, as after `init --set commit_window_ms=N`. |
+| `max_rounds`, the plateau rule, `target_loss` | Count from 0; `target_loss` is unset. Other parameters stay. |
+| `add-data`, `list-data`, `withdraw-data` | Apply to the new job. |
+
+A document keeps its side in all jobs. If the data has held-out text of the running job, no round opens while the job is fitted, so
+that none uses up that text. After an interruption, repeat the command, or end that wait with `pool resume`. The same files and options start no second job.
+The restore of an earlier backup withdraws the segments whose held-out text a later job has shared. Correct that job's parameters in `pool.toml` before `pool apply`.

@@ -87,3 +87,19 @@ The test failed in one of two runs without the skip of the open round's batches,
 - Two restores of backups with a falling `--last-opened-round` made the status version fall, so that running clients ignored the pool. The manual now asks for the
   highest round that an earlier restore printed too.
 - The archive may use a storage disk's reserve. Otherwise a full disk would block the round with which a lower `retention_rounds` applies.
+
+## Rules in version 5
+
+| Situation | Effect |
+|---|---|
+| Too few storage hosts for a write quorum | No round opens. A command takes effect, but exits with 3; repeat it later. Only adding, moving or removing a storage node succeeds without being archived. |
+| The bucket fails, or a write takes over 3 s | The pool continues, and the nodes catch it up; `hearthline_storage_log_archive_failures` counts failures. |
+| The copies cannot prove that they are current: only the bucket is left, or the stopped hosts and one restarted disk could be a write quorum, as after the reboot of a pool's only storage node | The restore refuses, and prints the time, round and settlement of the latest state. Start all storage nodes. Otherwise, pass `--archive-is-current` if no disk was rolled back and the bucket was not failing; `settle` then asks you to confirm the last number. If unsure, restore without the archive. |
+| Only the bucket is left | Name it as the source. The bucket gets a model in the commit window after its round. If the latest is missing, `status` says so; rebuild it, or upload a worker's copy. |
+
+| Option | When, since the backup | Held-out batches that are skipped |
+|---|---|---|
+| none, or `--discard-held-out` | anything may have happened | In each known segment, 65 for every round of the pool; in each later one, 65 per lost round. |
+| `--keep-held-out` | you have neither restored the pool nor raised `gradient_batch_count` | In every segment, those of the lost rounds. |
+| `--no-later-data` | and you have added no data | The same, but none in later segments, which need no `--never-added`. |
+| `--keep-payout-addresses` | the pool stopped right after it, and no disk is rolled back | The same. Nothing is revoked or paused. |

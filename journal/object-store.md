@@ -31,3 +31,17 @@ round at 20,000 workers, which is what fills disks.
 
 The client is `obstore`: asynchronous, 16 MB, and imported in 35 ms. Without credentials it would
 ask for the machine's cloud role and time out slowly, so that needs `use_instance_role`.
+
+## Rules in version 5
+
+- During commit windows, nodes upload the updates of final rounds, old ones included. Each holder
+  downloads and hashes the object before it deletes its copy, so expect `replica_count` downloads per
+  update. Until then, copies are repaired as usual.
+  **The bucket's copy is then the only one**, so it must be replicated and fsynced.
+- Models, velocities, public files and the log archive are uploaded too, but stay on the nodes.
+- Nodes serve what the bucket holds, so `verify` works unchanged and clients need no credentials.
+- `retention_rounds` applies to the bucket too. With versioning, it deletes every version, so the key also needs
+  `s3:ListBucketVersions` and `s3:DeleteObjectVersion`.
+- While the bucket fails, rounds continue, nodes keep and repair their own copies, and
+  `hearthline_storage_archive_failures` is above 0. `hearthline_storage_unreadable_updates` counts the updates that stay on a node because the bucket
+  lists them, but fails to serve them. Neither holds back retention.

@@ -49,3 +49,15 @@ Not waiting for the disputes of refuted checks would avoid that in half of the r
 Version 4's duplicate rule took only the weight of an exact copy, never its pay, and rescaling evaded it. Its baseline did take pay: while the
 reference's excess was too low for the shard test, the round's own reference updates could set a limit. Removing it was a regression, and
 [that part is back](bugs/open-training-pays-copies.md).
+
+## Rules in version 5
+
+**Under open training** a failed test is a zero, so every update is screened, and a leaf's weights wait for two checks:
+
+- A scorer whose divergence is more than the tolerance from the median gets a vote, whose result counts. The losers can demand no further vote in the round.
+- A row is false if every scorer's own check failed, or if most scorers fail a repeated check and none passes it within its grace period. Penalized scorers do not count.
+
+While the shard test is off, the round's own reference updates set it (`excess_limits` in the header). If their excess is too close to chance for that,
+an update with under half of it is paid but not merged (`low_excess`). Without such an update, or if it has no excess, nothing distinguishes a copy.
+
+Honest updates fail tests too. After 90% of the text became Russian, all 20 were zeroed for two rounds (a known issue), and 1-4% by `excess_limits` in the third.

@@ -52,3 +52,46 @@ and a whole wave when its end is set. The scheduler examines a task after an eig
 of a normal round, most time is now spent per report and per reveal. Open audits are still polled in each batch (4%).
 
 A version 2 log is replayed with the old polling, because that compared only the number of unresponsive validators, and so could lock a leaf later.
+
+## Rules in version 5
+
+The round seed gives every task a secret order of validators, and the task's *assignees* are a prefix of
+that order. A validator learns only its own tasks, from a feed that needs its signature. Every answer signs
+a digest of its inputs, so it is valid for no other task.
+
+A scheduler outside consensus lengthens prefixes, closes waves, and splits late sums or repeats lost ones. Its log entries can
+cost time and work, but never raise the risks below.
+
+Commitments are dealt evenly to committees of `committee_size` (7), and each validator is in
+`seats_per_validator` (8) of them, or as few as 4 where that would make over 200 committees. Reveals are cut into at most ten *waves* by arrival. After the deadline,
+one closes whenever the draining storage nodes fall to a fifth. A *leaf* is one
+committee's reveals in one wave, up to 6,000; further ones form another leaf.
+
+Each assignee reports a measurement per update, and a row check if the update is *screened*. Two reports *conflict*
+when an exact value differs; of a divergence, the median counts. A leaf locks when:
+
+1. a prefix of its assignees, with all members, has `quorum_size` (4) unsuspended reporters, and one more
+   for every second backup;
+2. the rest of that prefix has had its grace period; and
+3. every conflict is resolved.
+
+A majority is never enough: a measurement is wrong only if no honest assignee reports in time. With 15%
+colluders who also choose which 5% are paused during the round, that has probability 9.75e-6 per leaf for
+400 validators. Where that exceeds one round in 5,000, `init` enlarges committee and quorum: to 9 and 5 for 400
+validators. Set them yourself when a pool grows; `plan` prints the risk. The quorum never
+shrinks; without one, the round waits.
+
+**Grace** ends at the later of two times:
+
+- *The wave's progress:* `grace_ms` (300 ms) after twice the time until most members had reported or every leaf had its quorum, or
+  1.25 times the time until 90% had reported, whichever is earlier. Outages do not count.
+- *The assignee's backlog:* `grace_ms` per awaited assignee, up to three, after a validator that just meets `evaluation_time_ms` and
+  `validator_bytes_per_s` would finish, given the logged arrivals.
+
+Once three quarters of a wave's reports are in, a leaf with `committee_size` reporters waits only one `grace_ms` after the backlogs. It waits for no backlog if its
+reporters have a lead of `committee_size`, or are most of the pool; that adds at most 5e-6 to its risk. Backups supply the lead where a backlog would take much longer,
+so a validator that is many times slower than most loses that work and its pay.
+
+A wave with too few reporters to win a dispute adds up to `task_timeout_ms`. A validator that
+has missed a grace period, and not answered since, gets no second one. With at most `committee_size` validators, a majority
+gives none to one that is connected to no coordinator and has not answered in the round.

@@ -113,3 +113,16 @@ Half of the 142 row gradients, 1.3 GB, go to the temporary file. The rest of the
 - **Thread priorities.** A niced thread that holds the GIL stalls the event loop, and an unprivileged child cannot raise its priority again for the step vote.
   Row gradients now take 13 s per validator, so they should end long before the burst. I did not measure priorities.
 - **Caching the rounding noise** of a whole 40 MB update saved 14 ms per preview, but cost each storage node 20 MB. The cache has 4 MiB.
+
+## Rules in version 5
+
+Storage derives the preview under the challenge seed, with the exact norm and declared gains. So every member gets the same gain, and no shape of an update biases it.
+It is not copied: any holder of the update derives it on request.
+
+| Update | Preview | Size at 2.2 and 40 MB | Error of a gain |
+|---|---|---|---|
+| Screened | *Rounded*: each value, stochastically, in 4 bits | 0.59 and 10.6 MB | under 1% |
+| Not screened | *Folded*: a count sketch of 262,144 values per 20 times as many, rounded alike. Members fold the pooled gradient too. | 0.15 and 0.59 MB | 1-3%, about that of the held-out batches |
+
+Row checks of a rounded preview allow a wider margin. With more than one sequence per 34,000 adapter values, a screened update is therefore read whole;
+from 16 MB on, `init` stays below that. Storage learns which keys are screened only when the commits have closed.

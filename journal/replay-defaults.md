@@ -103,3 +103,32 @@ share cannot suit both sizes: with few workers, its validators earn less per tok
 
 A worker waited for the round's mean before it asked for its result, so a slow download could outlast the next cutoff. Asking for both at once
 would double the storage nodes' connections. The worker now opens a second one only when a body has been arriving for a fifth of the cutoff.
+
+## Rules in version 5
+
+A window closes early once every key with a slot has committed, or every commitment is revealed. Its deadline in the header is then that time, and `verify`
+checks that nobody was missing. The reveal deadline stays where it was published if only the commits close early.
+
+| A window does not close early | So that |
+|---|---|
+| Before the cutoff, or `early_close_ms` (20 s) after the opening; 0 turns it off | Newcomers can reserve. A later one joins the next round. |
+| In a round with a sample, before the announced replays can be finished, or while over a third of their auditors owe a report | The round does not fall back. |
+| After its send-by time | Storage confirms that deadline as usual. |
+
+A replay takes `sequence_replay_us` per sequence. If a round is not covered, and its announced replays would outlast the commit window, the cutoff moves
+both deadlines to their end, with the cause `replays`. Without that parameter, `evaluation_time_ms` gives the estimate, and no deadline moves.
+
+For up to 7 validators, `init` shortens the commit window to four times a shard's work, at least 60 s, and the reveal window to an upload at 2 Mbit/s, at least 30 s.
+It lengthens any reveal window to an upload at 10 Mbit/s.
+
+`init` sizes a shard so that one core of its machine trains and declares it in 60% of the commit window. Validators must replay their share of the
+sample in that window: 1 shard each for 400 validators, 9 for 12, and 30 for 3 with over 12 workers. So you choose what gives way:
+
+| `init` | If the sample does not fit |
+|---|---|
+| by default | The shard is shortened, for validators with `sequence_replay_us`: 1.6 times the gradient time of `init`'s machine. Raise it for slower ones. Up to 7 validators keep the long shard, and their commit window grows with over 12 workers. See the round lengths. |
+| `--set commit_window_ms=N` | The shard is shortened, for validators with `evaluation_time_ms`. Up to 7 validators are sized for 12 workers, or for `--set max_workers=N`. |
+
+`init` sets `full_reward_worker_count` from the
+validators, 12 for three. It fits `validator_percent` to the validators' share of the work with that many workers; above 7 validators, with 50
+workers each; or with your `max_workers`.

@@ -42,3 +42,14 @@ Both kinds got pending pay; release 0.4.0 had waited, and paid only the first.
 With `vested_pay --noise 300`, 2.0% and 2.1% of the noise had pending pay, against 2.3% and 3.1% in release 0.4.0 (seeds 12 and 13; a fifth has no gain in both).
 Another 2.6% and 2.9% had such a claim, and **each of those still takes an audit**. Under `--strategy accuse_workers`, none of 9,160 honest updates was deferred for a row.
 We did not try colluders that accuse only in the last wave.
+
+## Rules in version 5
+
+**Row checks.** Each member's secret seed (under open training, also each backup's) selects rows from a commitment's declarations, and rounds their
+gradients. A row's gain is that gradient's product with the update, clipped to the range of a declaration. It may differ
+from the declared one by `max_row_error`, or by eight standard errors of the rounding if its gradient is that large.
+Members compute the gradients from the commit
+deadline on, established keys first, within `evaluation_budget` and 8 GiB; the backlog includes all others. On
+some updates two members unknowingly share a seed and must agree, so copying a report
+does not replace the work. When the leaf locks, the other reporters repeat one failed check per update. A row is false if most of them
+fail it too, or if two members' own checks failed. A single undecided accusation defers the pay of an unvetted key. All this only defers pay, so a round waits at most 0.5 s after its last score for repetitions.

@@ -45,3 +45,9 @@ No program can tell whether an interrupted command has moved money, so `settle -
 
 A pool of genesis format 5 has only offered ranges as reports, so its first `settle` assumes that none was paid. After a restore that may have lost
 history, it still asks.
+
+## Rules in version 5
+
+If a restore lost round R, run `settle` after
+`pool upgrade` and before `pool resume`: until then, the pool does not know that this budget is spent. The backup's pending pay, its claims to refunds, and keys without an address then count as paid, and each lost round up to
+it as a spent `round_reward`, at its highest value in the backup or since. While the spent amount exceeds `total_budget`, `settle` pays nothing.

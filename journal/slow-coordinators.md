@@ -59,3 +59,17 @@ No follower was ever paused. After the fault, the old leader appended again with
 ## Not solved
 
 Only Linux has these counters. A proxy on the coordinator's own host acknowledges the probe itself, and so hides the link behind it.
+
+## Rules in version 5
+
+| Situation | The pool | You |
+|---|---|---|
+| A minority is down or cut off | continues within about a second | do nothing |
+| One's uplink is slow or drops large packets, on Linux and without a TCP proxy on its host | takes its leadership and its clients within seconds, and keeps its vote; it answers 503 meanwhile | repair the link |
+| One restarts, with any disk | lets it vote once it has caught up | wait for `/healthz` before restarting the next |
+| One has a disk from before the last restore | refuses it and keeps its data, which may hold the lost rounds | move its data directory away, and restart it |
+| One answers a call 1.5 s late | sends that node's calls to the others for 60 s, and repeats a call that is 5 s late | check its disk and load |
+| One cannot write its log or database, or a file access hangs for 5 s | answers 503 on its `/healthz`, raises an alert, and keeps trying | free or replace its disk |
+| A majority has restarted | waits for all, and recovers from the most advanced log | start every coordinator, a destroyed one with an empty disk |
+| A majority of disks is empty, or on coordinators that were just unlisted | waits, because acknowledged writes may be lost | bring them back, or create the file that the log names |
+| One computes another header for a round | halts it before it publishes that | install the same release everywhere |

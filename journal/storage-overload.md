@@ -71,3 +71,39 @@ blobs in the same order. The rate was one copy per two round trips and two fsync
 blobs and keep 32 copies per target in flight. On an idle machine, 1,381 reveals of 0.4 MB take
 3.6-4.7 s instead of 7.0-9.0 s (`benchmarks/storage_repair.py`; both include about 1 s before repair
 starts). The original run was not repeated.
+
+## Rules in version 5
+
+### Limits of every node
+
+| Limit | Value |
+|---|---|
+| Request line and headers, with any chunk framing and pipelined requests | 16 KiB |
+| Idle connection; a client that reads nothing | closed after 1 h; 60 s |
+| Responses that wait for their clients | 128 MiB; beyond that, the oldest is aborted |
+
+A `GET` has no body, and ends when its connection closes. Behind a proxy, send `Accept-Encoding: identity`
+to get the sizes of blobs and rows.
+
+### Limits of one storage process
+
+| Limit | Value |
+|---|---|
+| Anonymous requests that wait for their turn, per route | 40,000 |
+| Unsigned bodies over 32 KiB that wait for their turn | 8 MiB; further ones get `overloaded` |
+| Reveals that no coordinator has checked yet | 4,096, in 1 GiB or a quarter of the free space |
+| Uploads of one sum by one validator | 2 at once, each after a coordinator's check |
+| Restores; uplink probes | 32, in a quarter of the free space; 64. The slowest gets `overloaded`. |
+| One restore | half of the free space |
+| Downloads at full speed | 256; further ones are slower, and abort any that has stalled for 5 s |
+
+### Limits of one coordinator
+
+| Limit | Value |
+|---|---|
+| Request body | 4 KiB, or 16 reports in 512 KiB, within 5 s |
+| Anonymous long polls; queued requests | 40,000 each |
+| A key whose stake is not free yet | 4 streams, each with 256 calls and 4 MiB of waiting replies; 8 polls of its feed |
+| Reads relayed to storage | 64 per key or token, but 4 while 256 are running; 2,048 in all |
+| Payout address changes | 50 a second; 2 for keys without a reward or stake. Any other key has 20, then one per 100 s. |
+| Stored payout addresses | 50,000 for all keys without vested pay; further keys set theirs once they have some. A key with an address can always set 4 in all. After 100 changes, a key needs newly vested pay for each. |

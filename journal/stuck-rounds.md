@@ -49,3 +49,16 @@ record, and a repeated reveal gets its receipt without being stored. The docs ha
 
 A quarter of the 10,000 schedules abandon the open round or a neighbor at random moments. They check
 that exactly the acknowledged entry ends a round, that nobody is paid, and that no batch is reused.
+
+## Rules in version 5
+
+A round is *overdue* once its windows are over and it has made no progress for ten times `task_timeout_ms`
+plus one validator's estimated work. Progress postpones this by at most ten such periods.
+The operator may then abandon it. Its record
+has its commits, reveals and `abandon_reason`.
+
+An audit needs its round's starting model. If that is lost, those keys wait, and `status` names
+the round. The audit is retried at least every 27 rounds. Restore the model
+with `pool rebuild --round N`, where N is the round before. As a last resort,
+`pool set pool last_waived_round=N` lets the pay of rounds up to N vest without an audit. A key's later
+pay still needs one. Pay that was pending at an upgrade can count as that of the last round before it.

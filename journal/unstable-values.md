@@ -113,3 +113,31 @@ A tester who wrote neither found no penalized honest validator, stuck round, fai
 | A published model with one token's variance at 0.01, 0.2, 0.6 and 1 times the floor | Gradients, row gains and divergences on two devices | `test_hostile_updates` |
 
 The second device is simulated rounding on a CPU. The simulated rounds had no colluding validators, and the floor attack covered one layer.
+
+## Rules in version 5
+
+Answers *match* within 1/8 of the tolerance. A vote is decided by matching answers that outnumber all its
+other assignees by a required *lead*, or that are a majority of all unsuspended validators. Assignees that
+have not answered count against them. A share p of colluders therefore reaches a lead of n with probability
+at most (p / (1 - p))^n, whatever the timing.
+
+| Vote | Needs |
+|---|---|
+| Dispute, divergence, step loss, evaluation loss | a majority of at least `jury_size` (41) assignees |
+| Gradient of one held-out batch | a lead of `committee_size` (7) |
+| Audit that passes | a lead of `first_audit_size` (6) or `audit_size` (2) |
+| Audit that fails, or of an update in its own round | a lead of `first_audit_size` + 3 |
+| Audit of a disputed sample; gradient or audit that penalizes a validator | a lead of `jury_size` / 4 + 1 |
+
+A conflict about an exact value or a row check opens a vote, the *dispute*. Each penalizes a party, so a validator loses at most two.
+Crafted weights can amplify rounding errors, so only exact values cost stake, and a round waits only for disputes about those.
+
+| Wrong answer | Penalty |
+|---|---|
+| Norm, gain, excess, spread or sum | Suspension: no pay, and reports in unlocked leaves are void. The validator loses `slash_percent` (50%) of its stake, and is ejected. |
+| Gradient, replay or row check, by over half the tolerance | The round's pay. Its row checks are ignored; other answers still count. |
+| Accusation of an honest sample | No sample draws the validator again. |
+| Divergence or loss | None: the median counts. |
+
+If more than a third of the validators are suspended, or no quorum is left, the round discards the suspensions
+and starts again after ten `task_timeout_ms`.

@@ -46,3 +46,24 @@ With 20,000 keys of which 210 cheat, a newcomer's first pay vested after 14 roun
   stay in the queue instead, whose order is amount times squared age, so a small amount gets its turn.
 - *Pausing at a stop rule* would leave pay pending forever, since audits run in rounds. A stopped pool
   opens rounds with capacity 0 until nothing is pending.
+
+## Rules in version 5
+
+A worker's reward is *pending* when its round is final. While all pending audits fit into ten rounds of the budget,
+each reward gets its own. Otherwise, a key's rewards share one: the state machine keeps two secret
+samples of the updates since its last audit, each drawn in proportion to its reward.
+
+Each opening starts audits within the validators' budget, ordered by amount times squared age, and times 16 until a key's
+first audit. Every second one goes to pay that includes the last round's, so keys that have left cannot take them all.
+
+| Audit | Result |
+|---|---|
+| Passes | The key's held amount and half of the audited amount vest. The other half is *held*, and enters the next audit's draw with the second sample. A single replayed reward vests whole. |
+| Fails | Everything pending is forfeited. |
+
+A round with more work than its reward covers pays less than the full rate. Once 98% of that shortfall is audited,
+the forfeits of such rounds are *refunded* to their other keys as pending pay, up to the full rate. Other forfeits,
+and those of at most 2% of these rounds' pay, return to the budget.
+
+An audit needs the lead `first_audit_size`, or only `audit_size` if the key has a held amount of
+at least a quarter of the audited one. Validators' pay, and rewards under open training, vest at once.

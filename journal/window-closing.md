@@ -179,3 +179,29 @@ report, and the others added their durations to that. A fault of 126 s moved it 
 
 The fourth row has a cost. An upload that needs most of the window is lost when its node restarts, as after any minority's fault, and a rolling restart now
 does that to all such uploads: [6 of 12](bugs/restart-and-pause-repeat-window.md) in an earlier run with two faults. No rule can both keep the deadline and give them the window again.
+
+## Rules in version 5
+
+Each node *closes* a deadline with a heartbeat that lists its unlogged timely reveals. It also reports its own *interruptions*:
+a restart, a disk fault, or over `storage_timeout_ms` (3 s) in which it was paused, cut off, unreachable at its URL, or queueing
+commits. Near a deadline, half of that suffices for a pause. Being busy is no interruption, nor is losing the log while most workers reveal.
+A node that is down counts as interrupted, unless a majority is down in the reveal window.
+
+A deadline is final once a *quorum* has closed it uninterrupted and logged those reveals: a write quorum, and half of the hosts
+in use. Until then, nothing is disclosed.
+
+An *outage* is a time at which interruptions leave no quorum, or a log gap over `failover_ms` before workers can know that the
+commits are closed. One that begins by a deadline moves it by its duration. The first four per window also leave
+`failover_ms` to retry, or the whole reveal window after a storage outage. The header records the extensions.
+
+In two faults no deadline moves, but a reveal that began at least half the margin before the deadline has an *allowance* while it advances.
+Its node stamps it with the deadline, and the seal waits for it.
+
+| Fault of most storage hosts | Allowance |
+|---|---|
+| A cut from the log without a sign of workers, which is over by send-by | Until `failover_ms` and a whole window after the cut |
+| *Congestion*: their probes lag, and they receive under an eighth of `storage_bytes_per_s` | The time for which new bytes of committed updates filled an eighth of the node's link, at most 5 minutes |
+
+The commits close at most 1.25 s after their deadline is final. The *seal* follows the final reveal deadline, once no node can
+hold an unlogged timely reveal. It waits until a node has been silent for 2 s if its port accepts no connection, and otherwise
+until no reveal has been logged for `drain_timeout_ms`. The step batch and the mean are secret until the seal.
