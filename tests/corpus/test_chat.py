@@ -339,6 +339,18 @@ def test_edited_messages_and_omitted_keys_are_counted(tmp_path):
     ]
 
 
+@pytest.mark.parametrize(
+    ("role", "expected_role"), [("asistant", "assistant"), ("usre", "user"), ("sytem", "system")]
+)
+def test_conversation_with_a_misspelled_role_is_dropped(tmp_path, role, expected_role):
+    chats = [[QUESTION, ANSWER], [QUESTION, ANSWER | {"role": role}]]
+    path = write_json_lines(tmp_path / "data.jsonl", [{"messages": chat} for chat in chats])
+    documents, report = load_documents(path, CHAT_TEMPLATE)
+    [omission] = report.omissions
+    assert omission.reason == f"unknown role {role!r}; did you mean {expected_role!r}?"
+    assert len(documents) == 1 and "line 2" in omission.location_suffix
+
+
 def test_answer_under_an_unknown_role_is_counted(tmp_path):
     messages = [QUESTION, ANSWER | {"role": "Chatbot"}, QUESTION, ANSWER]
     path = write_json_lines(tmp_path / "data.jsonl", [{"messages": messages}])

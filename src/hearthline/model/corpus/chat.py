@@ -4,6 +4,7 @@ Few chat templates mark the answers, and many render a turn differently once lat
 So an answer is located by rendering the conversation again with a placeholder in its place.
 """
 
+import difflib
 import itertools
 import json
 import re
@@ -24,6 +25,7 @@ MAX_MESSAGE_COUNT = 512  # each answer costs one rendering of the whole conversa
 _PLACEHOLDER, _ANCHOR = "\ue000", "\ue001"  # private-use characters
 _BASIC_KEYS = {"role", "content", "weight", "tool_calls", "tool_call_id"}
 _KNOWN_ROLES = {"system", "developer", "user", "assistant", "tool"}
+_MIN_MISSPELLING_SIMILARITY = 0.75  # of "usre" to "user"
 _REASONING_KEYS = ("reasoning_content", "reasoning", "thinking")
 _CHECKED_LENGTH = 40  # characters of each message that must appear in the rendered text
 _MAX_CALL_SUFFIX_LENGTH = 80  # characters from a tool call's last argument to the end of its turn
@@ -94,10 +96,14 @@ class ChatRenderer:
         has_template = bool(self._template or self._tokenizer.chat_template)
         basic_content = ""
         changes = []
-        if unknown_roles := {message["role"] for message in messages} - _KNOWN_ROLES:
-            changes.append(
-                f"Conversations with the role {min(unknown_roles)!r:.40}, which is not an answer"
-            )
+        for role in sorted(
+            {message["role"][:_CHECKED_LENGTH] for message in messages} - _KNOWN_ROLES
+        ):
+            if matches := difflib.get_close_matches(
+                role, _KNOWN_ROLES, 1, _MIN_MISSPELLING_SIMILARITY
+            ):
+                raise InvalidRecordError(f"unknown role {role!r}; did you mean {matches[0]!r}?")
+            changes.append(f"Conversations with the role {role!r}, which is not an answer")
         if has_template:
             text = self._render_messages(messages, conversation.tools)
             self._check_rendering(conversation, text)
