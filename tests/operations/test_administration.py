@@ -16,6 +16,7 @@ from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.support.liveness import wait_until
 from tests.support.operations import (
     call_pool,
+    invoke_command,
     invoke_json,
     run_round,
     run_training_round,
@@ -70,6 +71,8 @@ def test_parameters_and_validators_change_at_a_round_boundary(nodes):
         assert key not in opening.validators
     assert key in opening.validators
     assert opening.parameters == read_config(pool.config_path).parameters
+    rows = invoke_command("pool", "validators", pool.path).stdout.splitlines()
+    assert [row.endswith("; not connected") for row in rows if key in row] == [True]
 
     assert deposit["advised_quorum_size"] == 2
     with pytest.raises(HearthlineError, match="pool set POOL quorum_size=2"):

@@ -185,20 +185,23 @@ def _fetch_unit(pool_path: Path) -> str:
 
 @app.command("validators")
 def list_validators(pool_path: PoolArgument, as_json: JsonOption = False) -> None:
-    """List every validator's stake."""
+    """List every validator's stake, and whether it is connected."""
 
     async def fetch_stakes(
         connection: "PoolClients", _: object
-    ) -> "tuple[dict[str, Stake], Parameters]":
+    ) -> "tuple[dict[str, Stake], Parameters, list[str]]":
         client = connection.coordinator
-        return await client.get_stakes(), await client.get_parameters()
+        running_keys = await client.list_running_validators()
+        return await client.get_stakes(), await client.get_parameters(), running_keys
 
-    stakes, parameters = run_as_operator(pool_path, fetch_stakes)
+    stakes, parameters, running_keys = run_as_operator(pool_path, fetch_stakes)
     if as_json:
         print_json(stakes)
     else:
         details = (parameters.reward_unit, parameters.minimum_stake)
         descriptions = {key: describe_stake(stake, *details) for key, stake in stakes.items()}
+        for key in stakes.keys() - running_keys:
+            descriptions[key] += "; not connected"
         print_fields({"Key": "Stake"} | descriptions)
 
 

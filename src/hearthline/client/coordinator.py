@@ -239,6 +239,10 @@ class CoordinatorClient(StatusClient):
         """Return every validator's stake."""
         return await self.send_request("/v1/stakes", dict[PublicKey, Stake])
 
+    async def list_running_validators(self) -> list[PublicKey]:
+        """Return the validators that are starting, or that any coordinator hears from."""
+        return await self.send_request("/v1/running-validators", list[PublicKey])
+
     async def get_parameters(self) -> Parameters:
         """Return the parameters with which the next round will open."""
         return await self.send_request("/v1/parameters", Parameters)
