@@ -12,7 +12,7 @@ import pytest
 from hearthline.worker.api import RoundOutcome
 from tests.support.live_pool import HEARTHLINE, VALIDATOR_NAMES, run_command, start_live_pool
 from tests.support.liveness import wait_until
-from tests.support.operations import invoke_json
+from tests.support.operations import invoke_command, invoke_json
 
 
 @pytest.fixture(scope="module")
@@ -39,6 +39,7 @@ def test_check_estimates_the_pay_without_a_key(live_pool, tmp_path):
     assert 8 <= result["trained_sequence_count"] <= result["shard_sequence_count"] == 16
     assert result["reward_per_hour"] > result["full_reward"] > 0
     assert (result["vesting_round_count"], result["pool_notice"]) == (0, "the pool is paused")
+    assert not result["is_round_measured"] and result["round_s"] < 180  # both windows
     assert not (tmp_path / "worker").exists()
 
 
@@ -56,6 +57,14 @@ def test_check_refuses_an_upload_limit_that_misses_the_send_by_time(live_pool, t
     output = run_command("worker", live_pool.urls[0], *options, exit_code=5).stdout
     output = " ".join(output.split())
     assert "no: --max-mbit allows this process 0.001 Mbit/s" in output and "send-by" in output
+
+
+def test_running_validators_are_not_listed_as_disconnected(live_pool):
+    def are_all_connected():
+        output = invoke_command("pool", "validators", live_pool.pool.path).stdout
+        return "eligible" in output and "not connected" not in output
+
+    wait_until(are_all_connected)
 
 
 def test_sigterm_lets_each_process_finish_its_committed_round(live_pool, tmp_path):

@@ -45,6 +45,7 @@ def print_machine_check(result: "MachineCheck") -> None:
                 f"about {format_amount(result.reward_per_hour, result.reward_unit)} per hour, "
                 f"from {result.full_reward:,} for a "
                 f"whole shard and rounds of {result.round_s:,.0f} s"
+                + ("" if result.is_round_measured else " (estimated; the job has no trained round)")
             ),
             "Vests": _describe_vesting(result),
         }

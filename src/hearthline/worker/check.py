@@ -19,6 +19,7 @@ from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader, count_paid_updates
+from hearthline.protocol.rounds.admission import compute_cutoff_ms
 from hearthline.protocol.scoring.measurements import MIN_SEQUENCE_COUNT
 from hearthline.protocol.scoring.rewards import PARTIAL_SHARD_PERCENT, compute_reward_pools
 from hearthline.protocol.stakes import count_staked_validators
@@ -31,6 +32,7 @@ from hearthline.worker.timing import compute_commit_margin_s
 
 _RECENT_ROUND_COUNT = 10
 _TIMED_PASS_COUNT = 3
+_ROUND_TIME_FACTOR = 2  # over a worker's time: replays and scoring follow (`benchmarks.pace`)
 
 
 class MachineCheck(msgspec.Struct, kw_only=True):
@@ -50,6 +52,7 @@ class MachineCheck(msgspec.Struct, kw_only=True):
     uplink_bytes_per_s: float | None = None  # a lower bound once it suffices
     max_bytes_per_s: float | None = None  # from `max_mbit`
     round_s: float
+    is_round_measured: bool  # if not, `round_s` follows from this machine's time for a shard
     reward_unit: str
     full_reward: int  # of a typical whole shard
     reward_per_hour: int = 0
@@ -77,6 +80,15 @@ def estimate_vesting_rounds(parameters: Parameters, validator_count: int, worker
     return math.ceil(worker_count / audit_count)
 
 
+def estimate_first_round_s(parameters: Parameters, update_time_s: float) -> float:
+    """Return the length of a round whose workers need `update_time_s` for their update files."""
+    windows_s = (parameters.commit_window_ms + parameters.reveal_window_ms) / 1000
+    if not parameters.early_close_ms:
+        return windows_s
+    earliest_close_s = max(parameters.early_close_ms, compute_cutoff_ms(parameters)) / 1000
+    return min(windows_s, max(earliest_close_s, _ROUND_TIME_FACTOR * update_time_s))
+
+
 async def assess_machine(
     urls: Sequence[str],
     *,
@@ -96,9 +108,8 @@ async def assess_machine(
         headers = await coordinator.get_headers(first_round, _RECENT_ROUND_COUNT + 1)
         headers = [item for item in headers if item.job_number == named_job.number]
         stakes = (await coordinator.get_stakes()).values()
-        round_ms = parameters.commit_window_ms + parameters.reveal_window_ms
-        if headers:
-            round_ms += await coordinator.get_round_overhead_ms() or 0
+        overhead_ms = await coordinator.get_round_overhead_ms() if headers else None
+        round_ms = parameters.commit_window_ms + parameters.reveal_window_ms + (overhead_ms or 0)
         shard_size = parameters.training.shard_sequence_count
         update_size = build_update_header(job.spec, shard_size)[1]
         result = MachineCheck(
@@ -110,6 +121,7 @@ async def assess_machine(
             available_memory_size=psutil.virtual_memory().available,
             required_uplink_bytes_per_s=update_size / compute_upload_time_s(parameters),
             round_s=max(1, round_ms) / 1000,
+            is_round_measured=overhead_ms is not None,
             reward_unit=parameters.reward_unit,
             full_reward=estimate_full_reward(parameters, headers),
             vesting_round_count=estimate_vesting_rounds(
@@ -159,6 +171,9 @@ async def _measure_training(
     step_count = max(0, int(time_left_s / job.budget.estimate_work_s(0, sequence_s * step_size)))
     result.trained_sequence_count = count = min(result.shard_sequence_count, step_count * step_size)
     result.is_exact, result.memory_size = job.builder.is_exact, psutil.Process().memory_info().rss
+    if not result.is_round_measured:
+        gradient_count = count_public_sequences(procedure) + 2 * result.shard_sequence_count
+        result.round_s = estimate_first_round_s(parameters, gradient_count * sequence_s)
     if count < min(MIN_SEQUENCE_COUNT, result.shard_sequence_count):
         result.problems.append(
             f"it trains {count} sequences in a window; an update needs {MIN_SEQUENCE_COUNT}"
