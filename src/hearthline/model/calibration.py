@@ -14,7 +14,12 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from hearthline.model.adapter import Adapter, build_tensor_name, dequantize_update
-from hearthline.model.compatibility import check_model, check_network, compute_peft_logits
+from hearthline.model.compatibility import (
+    can_skip_positions,
+    check_model,
+    check_network,
+    compute_peft_logits,
+)
 from hearthline.model.kernels import limit_thread_count
 from hearthline.model.layers import get_weight_matrix
 from hearthline.model.network import (
@@ -397,6 +402,8 @@ def calibrate_model(
     network = Network(spec, base_directory)
     adapter = _build_initial_adapter(spec, np.random.default_rng(0))
     check_network(network, training_tokens, expected_logits)
+    is_skipping = can_skip_positions(network, training_tokens)
+    spec = network.spec = replace(spec, skips_redundant_positions=is_skipping)
     sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, evaluation_tokens)
     evaluation_time_ms = math.ceil(sequence_time_ms * spec.batch_sequence_count)
     gradient_time_s = measure_sequence_time_s(network, adapter, draw_trial_rows(training_tokens))

@@ -1,6 +1,7 @@
 """Refuses base models that load without an error but cannot be trained, scored or exported."""
 
 import itertools
+import math
 import warnings
 import zlib
 from collections.abc import Iterator
@@ -9,6 +10,7 @@ from typing import Any
 
 import numpy as np
 import torch
+from msgspec.structs import replace
 from torch import Tensor
 
 from hearthline.model.adapter import Adapter, build_lora_config, flatten_adapter, set_peft_adapter
@@ -17,11 +19,12 @@ from hearthline.model.library_errors import explain_library_errors, summarize_er
 from hearthline.model.network import Network
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
-from hearthline.protocol.tokens import Tokens, split_tokens
+from hearthline.protocol.tokens import UNSCORED_FLAG, Tokens, split_tokens
 
 _PROBE_LENGTH = 4
 _PROBE_ADAPTER_SCALE = 0.05
 _MAX_LOGIT_ERROR = 1e-3  # relative to the largest logit; expert routing changes rounding
+_MAX_LOSS_ERROR = 1e-4  # relative
 
 
 @torch.inference_mode()
@@ -88,6 +91,25 @@ def check_network(network: Network, tokens: Tokens, peft_logits: Tensor) -> None
             path = next(path for path, weight in weights.items() if weight.grad is not None)
             raise HearthlineError(f"the model reads the weight of {path} without its adapter")
     network.model.requires_grad_(False)
+
+
+@torch.inference_mode()
+def can_skip_positions(network: Network, tokens: Tokens) -> bool:
+    """Return whether `skips_redundant_positions` keeps the loss of the network's architecture."""
+    rows = np.resize(split_tokens(tokens)[0], (2, _PROBE_LENGTH))
+    rows[:, :2] = rows[0, :2] | UNSCORED_FLAG
+    rows[0, -1] |= UNSCORED_FLAG
+    spec, losses = network.spec, []
+    factors = network.split_adapter(network.load_vector(_build_probe_adapter(spec)))
+    try:
+        for is_skipping in (False, True):
+            network.spec = replace(spec, skips_redundant_positions=is_skipping)
+            losses.append(network.compute_mean_loss(factors, rows))
+    except (IndexError, RuntimeError, ValueError):
+        return False
+    finally:
+        network.spec = spec
+    return math.isclose(*losses, rel_tol=_MAX_LOSS_ERROR)
 
 
 def _build_probe_adapter(spec: ModelSpec) -> Adapter:

@@ -7,6 +7,7 @@ from torch import Tensor, nn
 from transformers.pytorch_utils import Conv1D
 
 from hearthline.model.kernels import apply_transposed_weight, apply_weight, multiply_transposed
+from hearthline.model.positions import DistinctPositions
 
 _LOGITS_PER_BLOCK = 2**18
 
@@ -120,6 +121,7 @@ class LoraLinear(nn.Module):
         self.factors: list[Tensor] = []
         self.direction: list[Tensor] = []  # if set, the changes of A and B, and the steps
         self.last_input_shape: list[int] = []
+        self.positions: list[DistinctPositions] = []  # if set, the only ones to compute
 
     def merge_factors(self, a: Tensor, b: Tensor) -> Tensor:
         """Return the weight plus `scale * b @ a`."""
@@ -141,6 +143,14 @@ class LoraLinear(nn.Module):
     def forward(self, inputs: Tensor) -> Tensor:
         rows = inputs.reshape(-1, inputs.shape[-1])
         self.last_input_shape[:] = inputs.shape
+        if self.positions and self.positions[0].shape == inputs.shape[:-1]:  # not in an expert
+            _, indexes, inverse = self.positions[0]
+            outputs = self._apply_layer(rows.index_select(0, indexes)).index_select(0, inverse)
+        else:
+            outputs = self._apply_layer(rows)
+        return outputs.view(*inputs.shape[:-1], -1)
+
+    def _apply_layer(self, rows: Tensor) -> Tensor:
         if self.direction:
             outputs: Tensor = _LoraStep.apply(rows, self.direction[-1], self)  # type: ignore[no-untyped-call]
         elif torch.is_grad_enabled():
@@ -152,7 +162,7 @@ class LoraLinear(nn.Module):
             outputs = self._apply_stacked_factors(rows)
         else:
             outputs = self.compute_outputs(rows)[0]
-        return outputs.view(*inputs.shape[:-1], -1)
+        return outputs
 
 
 def get_weight_matrix(layer: nn.Linear | Conv1D) -> Tensor:

@@ -19,6 +19,7 @@ from hearthline.model.adapter import Adapter, build_tensor_name, split_vector
 from hearthline.model.kernels import use_reproducible_kernels
 from hearthline.model.layers import FrozenLinear, LoraLinear, TokenLosses
 from hearthline.model.library_errors import explain_library_errors, report_unreadable_files
+from hearthline.model.positions import find_distinct_positions
 from hearthline.model.targets import find_target_layers
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec
@@ -235,6 +236,29 @@ class Network:
         logits: Tensor = self.model(input_ids=input_ids, use_cache=False).logits
         return logits
 
+    def compute_losses(
+        self, factors: Mapping[str, Tensor], tokens: Tokens, *, shares_prefixes: bool = True
+    ) -> Tensor:
+        """Return the next-token losses of one pass, of which only the sum is meaningful.
+
+        Without `shares_prefixes`, each sequence keeps its own states and their gradients.
+        """
+        ids, is_target = split_tokens(tokens[:, 1:])
+        if not self.spec.skips_redundant_positions or is_target.all() or not is_target.any():
+            return compute_token_losses(self.compute_logits(factors, tokens), tokens)
+        mask = torch.tensor(np.pad(is_target, ((0, 0), (0, 1))), device=self.device)
+        positions = [find_distinct_positions(tokens, self.device)] if shares_prefixes else []
+        with contextlib.ExitStack() as stack:
+            register_hook = self.model.get_output_embeddings().register_forward_pre_hook
+            stack.enter_context(register_hook(lambda _, inputs: inputs[0][mask][None]))
+            for layer, *_ in self.layers:
+                layer.positions[:] = positions
+                stack.callback(layer.positions.clear)
+            logits = self.compute_logits(factors, tokens)[0]
+        targets = torch.tensor(ids[is_target, None], dtype=torch.int64, device=self.device)
+        losses: Tensor = TokenLosses.apply(logits, targets)  # type: ignore[no-untyped-call]
+        return losses
+
     def clear_factors(self) -> None:
         """Drop the references to the adapter of the last pass."""
         for layer, *_ in self.layers:
@@ -256,7 +280,7 @@ class Network:
         total = 0.0
         with torch.inference_mode():
             for rows in map(trim_padding, self.split_passes(tokens)):
-                losses = compute_token_losses(self.compute_logits(factors, rows), rows)
+                losses = self.compute_losses(factors, rows)
                 total += losses.cpu().double().sum().item()
         return total / count_targets(tokens)
 
@@ -269,7 +293,7 @@ class Network:
         """Backpropagate the mean loss on `tokens` into `factors`, and return that loss."""
         total = torch.zeros((), dtype=torch.float64)
         for rows in map(trim_padding, self.split_passes(tokens)):
-            losses = compute_token_losses(self.compute_logits(factors, rows), rows)
+            losses = self.compute_losses(factors, rows)
             torch.autograd.backward(losses.sum() / count_targets(tokens))
             total += losses.detach().cpu().double().sum()
         return total.item() / count_targets(tokens)

@@ -7,7 +7,7 @@ from torch import Tensor
 
 from hearthline.model.adapter import Adapter, dequantize_update
 from hearthline.model.kernels import use_reproducible_kernels
-from hearthline.model.network import Network, compute_token_losses, trim_padding
+from hearthline.model.network import Network, trim_padding
 from hearthline.protocol.arithmetic.packed_updates import encode_smaller_update
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ROW_GAIN_RANGE, ROW_GAIN_UNIT
 from hearthline.protocol.tokens import Tokens
@@ -35,7 +35,7 @@ def measure_row_gains(
             len(rows), dtype=network.model.dtype, device=network.device, requires_grad=True
         )
         with network.bound_normalization(), network.add_direction(direction, steps):
-            losses = compute_token_losses(network.compute_logits(factors, rows), rows)
+            losses = network.compute_losses(factors, rows, shares_prefixes=False)
         if len(rows) > 1 and not network.has_kept_order(rows):
             return torch.cat([differentiate_losses(row[None]) for row in rows])
         return torch.autograd.grad(losses.sum(), steps)[0]

@@ -41,6 +41,9 @@ class ModelSpec(msgspec.Struct, frozen=True, dict=True):
     scale_exponent: int  # an update's real value is its int16 value times 2**-scale_exponent
     sequence_length: int  # tokens per stored sequence
     batch_sequence_count: int  # sequences per held-out batch, which defines one evaluation
+    # Passes compute equal prefixes once, and logits only for targets. That rounds differently, so
+    # jobs from before version 5 keep False.
+    skips_redundant_positions: bool = False
 
     @cached_property
     def value_count(self) -> int:

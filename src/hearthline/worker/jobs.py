@@ -27,7 +27,7 @@ class JobChangedError(HearthlineError):
     """The pool has started another job, so a model from `load_peft_model` is outdated."""
 
 
-class WorkerSpec(ModelSpec, frozen=True):
+class WorkerSpec(ModelSpec, frozen=True, kw_only=True):
     """A job's model, and its `training.learning_rate` when the worker loaded it."""
 
     learning_rate: float
