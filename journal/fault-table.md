@@ -44,7 +44,7 @@ The six controls took 3.45, 3.44, 1.16, 1.85, 1.47 and 1.26 s. The first two ran
   attacker's raw upload to a silent home has no timeout, `_send_request` gives up after 20 s, and the generator begins a round only when all its keys have ended the last.
   A smaller pool with six such attackers among 12 keys confirmed it: three honest keys missed the next round, and none once that upload was bounded. The table was not repeated.
 - Of the last three runs of `lost-site`, only the first two violations were kept, so their pay in round 3 and their alerts are unchecked.
-- A node whose route is slow only towards workers is [not named](bugs/slow-home-is-not-named.md).
+- A node whose route is slow only towards workers was [not named](bugs/slow-home-is-not-named.md) in these runs.
 
 ## Random faults
 

@@ -63,6 +63,22 @@ and at most 35 s after the deadline, so most figures of 0.4.0 are lower bounds.
 - In the 4.2 s, the seal took 3.5 s.
 - No other node was ever named. In 3 of the 15 faulty rounds, the slow one was not named at finality.
 
+## Reports from workers
+
+Probes between nodes miss [a route that is slow only towards workers](bugs/slow-home-is-not-named.md). Only the last option was built.
+
+| Option | Problem |
+|---|---|
+| The node's kernel knows each connection's rate | Workers with slow links give the same figures, and any client can read slowly on purpose. |
+| Reports of vetted keys, after which the pool avoids the node | A launch has no such keys, and 30% of them may be attackers. Workers leave the node anyway. |
+| **Anonymous reports that only raise a warning** | Anybody can raise that warning, or hide it by reporting every node. |
+
+A worker reports a node if a hedge has won without lagging itself, at eight times the rate. A worker whose own link is slow has no such hedge. The report goes to the winner, at most once in 300 s.
+Nodes log their counts of the last 300 s with their link probes, and drop those of a node that the log has as down or slow.
+A node is named with at least three reports, a tenth of its share of the established keys, and four times the median of the other nodes. These thresholds were chosen by argument.
+
+`slow_storage_nodes` then lists it, and `reported_storage_nodes` tells clients not to avoid it. The status's version stays, so forged reports wake no long poll. They add at most one log entry per node and second.
+
 ## Wrong guesses
 
 - I expected a worker's home to follow its reveal. It did only with a receipt, so two workers with late reveals waited 5.2 s for the mean.
@@ -76,6 +92,5 @@ and at most 35 s after the deadline, so most figures of 0.4.0 are lower bounds.
 - A sudden drop to 1 Mbit/s in both directions, with three hosts: its probes get no response, so it is not named in that round. Two runs took 4.0 and 9.7 s,
   against 1.0 and 1.7 s. In the second, a sum's upload to it waited 6 s for its hedge. The [kernel's counters](slow-coordinators.md) could tell such a node from a busy one.
   That case was not repeated after a probe's headers got [their own packet](bugs/very-slow-uplink-is-not-detected.md).
-- A node that is slow only toward workers is not named; they just leave it.
 - A slow route from one validator to the only holder of a sum.
 - Wrong names under peak load or between continents were not measured. Each would cost the node's open sums, and its share of the load for 5 s.

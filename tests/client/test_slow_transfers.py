@@ -121,6 +121,22 @@ async def test_client_with_a_slow_link_keeps_its_first_transfer(monkeypatch):
     assert link.health.rates.compute_min_rate("a") < 1000  # so the next transfer is not hedged
 
 
+@pytest.mark.parametrize(("hedge_size", "expected"), [(10**6, [("a", "b")]), (2, [])])
+async def test_client_reports_a_node_only_if_another_was_far_faster(hedge_size, expected):
+    health, reports = failover.NodeHealth(), []
+    health.report_slow_node = lambda *names: reports.append(names)
+
+    async def run_attempt(attempt):
+        attempt.start_s -= 10**6  # so that the machine's load does not change the rates
+        attempt.record_bytes(1 if attempt.name == "a" else hedge_size, 10**6)
+        if attempt.name == "a":
+            await asyncio.Event().wait()
+
+    policy = failover.FailoverPolicy(0.05, abandon_timeout_s=600)
+    await failover.FailoverOperation("ab", run_attempt, policy, health).collect_results("the item")
+    assert reports == expected
+
+
 async def test_busy_nodes_get_only_the_budget_of_hedges():
     link = SharedLink(10**6)
     operations = [link.start_operation(f"{index % 5}{(index + 1) % 5}") for index in range(100)]

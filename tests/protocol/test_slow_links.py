@@ -35,6 +35,34 @@ def test_reports_name_only_a_minority_of_slow_nodes(names, reports, expected):
     assert links.get_slow_nodes(nodes, REPORT_LIFETIME_MS) == ()
 
 
+@pytest.mark.parametrize(
+    ("counts", "worker_count", "expected"),
+    [
+        ({"a": 3}, 12, ["a"]),
+        ({"a": 2}, 12, []),
+        ({"a": 199}, 10_000, []),  # a few workers have a bad route to any node
+        ({"a": 1500, "b": 1200, "c": 20, "d": 30}, 10_000, ["a", "b"]),
+        ({"a": 900, "b": 300, "c": 400, "d": 200}, 10_000, []),  # the workers' links are slow
+    ],
+)
+def test_reports_of_workers_name_a_node_that_stands_out(counts, worker_count, expected):
+    links, nodes = SlowLinks(), tuple(StorageNode(name, "http://node") for name in "abcde")
+    links.process_report(SlowLinksEntry("e", (), worker_report_counts=counts), 0)
+    assert links.list_reported_nodes(nodes, worker_count, 0) == expected
+    assert links.list_reported_nodes(nodes, worker_count, REPORT_LIFETIME_MS) == []
+
+
+def test_reports_of_workers_change_no_decision_and_wake_no_poll():
+    pool = create_pool(8)
+    pool.start_round(world.build_keys("worker", 2))
+    machine, expected = pool.machine, pool.machine.get_status()
+    apply_entry(machine, SlowLinksEntry("storage-1", (), worker_report_counts={"storage-0": 10**6}))
+    status = machine.get_status()
+    assert status.slow_storage_nodes == status.reported_storage_nodes == ("storage-0",)
+    assert (machine.pool.get_slow_storage_nodes(), status.version) == ((), expected.version)
+    assert list(list_errors(machine, status)) == []
+
+
 def report_slow_node(pool, name="storage-0"):
     for node in [item for item in world.STORAGE_NODES if item.name != name][:2]:
         apply_entry(pool.machine, SlowLinksEntry(node.name, (name,)))

@@ -5,6 +5,7 @@ import contextlib
 from collections import Counter
 from types import SimpleNamespace
 
+import msgspec
 import pytest
 from aiohttp.base_protocol import BaseProtocol
 from aiohttp.http import StreamWriter
@@ -12,6 +13,7 @@ from aiohttp.test_utils import make_mocked_request
 from msgspec.structs import replace
 from yarl import URL
 
+from hearthline.client.wire import SLOW_NODES_PATH, SlowNodeReport
 from hearthline.pool.config import find_free_ports
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.parameters import Parameters
@@ -87,7 +89,6 @@ async def test_congested_links_let_only_an_early_upload_end_past_the_deadline(tm
         assert (await cluster.finish_round()).reveal_count == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only peers probe a node")
 async def test_pool_names_a_node_that_is_slow_only_towards_workers(cluster):
     await cluster.open_reveal_window(0)
     (node, *others), (port,) = cluster.pool.config.storage_nodes, find_free_ports(1)
@@ -95,13 +96,42 @@ async def test_pool_names_a_node_that_is_slow_only_towards_workers(cluster):
         proxy.bytes_per_s = 10_000
         for _ in range(5):
             home = await cluster.create_home()
+            status = await home.get_status()  # the first one replaces the nodes' URLs
             home.set_nodes([replace(node, url=f"http://127.0.0.1:{port}"), *others])
             home.set_home(node.name)
-            status = await home.get_status()
             await home.fetch_relayed_blob(status.model)
+        status = await cluster.coordinator.get_status()
         end_ms = status.now_ms + 2000 * timing.LINK_PROBE_INTERVAL_S
         status = await cluster.wait_for_status(lambda status: status.now_ms > end_ms)
     assert status.slow_storage_nodes == (node.name,)
+
+
+async def test_forged_reports_raise_only_an_alert(cluster):
+    (submission,) = await cluster.open_reveal_window()
+    name, receiver, _ = cluster.names
+
+    def send_report(node):
+        data = msgspec.json.encode(SlowNodeReport(node))
+        return cluster.client.send_request(receiver, "POST", SLOW_NODES_PATH, dict, data=data)
+
+    assert await get_refusal_code(send_report("unknown")) == "not_found"
+    for _ in range(200):
+        await send_report(name)
+    await cluster.wait_for_status(lambda status: status.slow_storage_nodes == (name,))
+
+    async def has_alert():
+        alerts = await cluster.coordinator.send_request("/v1/alerts", list)
+        return [item["severity"] for item in alerts if name in item["message"]] == ["warning"]
+
+    await wait_until(has_alert)
+    async with cluster.session.get(f"{cluster.processes.urls[0]}/metrics") as response:
+        assert f'hearthline_slow_storage_node{{node="{name}"}} 1' in await response.text()
+    home = await cluster.create_home(name)
+    home.storage.health.adopt_status(await cluster.coordinator.get_status())
+    assert home.list_nodes()[0].name == name and not home.storage.health.avoided_names
+    path = "/v1/reveals?may_redirect=true"
+    await cluster.put_message(name, path, submission.reveal, submission.data)
+    await cluster.wait_for_status(lambda status: status.reveal_count == 1)
 
 
 def test_each_live_node_has_two_observers_on_other_hosts():

@@ -22,6 +22,7 @@ from hearthline.client.retries import compute_backoff_s
 from hearthline.client.timing import DEFAULT_PARAMETERS
 from hearthline.client.transfer_rates import (
     MIN_SAMPLE_SIZE,
+    SLOWDOWN_FACTOR,
     RateHistory,
     TransferComparison,
     TransferProgress,
@@ -67,6 +68,7 @@ class NodeRequest:
     """One running request to the node `name`."""
 
     name: str
+    start_s: float = field(default_factory=lambda: time.monotonic())
     last_progress_s: float = field(default_factory=lambda: time.monotonic())
     longest_wait_s: float = 0.0
     is_stalled: bool = False  # the next node is being tried beside it
@@ -75,6 +77,11 @@ class NodeRequest:
     def compute_lag_s(self, now_s: float) -> float:
         """Return for how long the request has been silent, or behind its minimum rate."""
         return max(now_s - self.last_progress_s, self.transfer.compute_lag_s(now_s))
+
+    def is_far_faster(self, other: "NodeRequest", now_s: float) -> bool:
+        """Return whether its rate is `SLOWDOWN_FACTOR` times that of `other`, with latencies."""
+        size = SLOWDOWN_FACTOR * other.transfer.size
+        return self.transfer.size * (now_s - other.start_s) > size * (now_s - self.start_s)
 
     def record_bytes(self, size: int, expected_size: int) -> None:
         """Record `size` further bytes of a body that has `expected_size`."""
@@ -100,6 +107,8 @@ class NodeHealth:
         self.cut_names: frozenset[str] = frozenset()  # reachable only through a coordinator
         self.rates = RateHistory(DEFAULT_PARAMETERS.storage_bytes_per_s)
         self.last_warning_s = -math.inf
+        # Called with a node whose response lagged, and the node that was far faster.
+        self.report_slow_node: Callable[[str, str], None] | None = None
         self._retry_tokens = _MAX_RETRY_TOKENS
         self._suspected_until: dict[str, float] = {}
         self._successes = deque[tuple[float, NodeRequest]](maxlen=_RECENT_SUCCESS_COUNT)
@@ -110,9 +119,9 @@ class NodeHealth:
         return self.down_names | self.slow_names | self.cut_names
 
     def adopt_status(self, status: Status) -> None:
-        """Take the down and the slow nodes from `status`."""
+        """Take the down and the slow nodes from `status`, but not by workers' reports."""
         self.down_names = frozenset(status.down_storage_nodes)
-        self.slow_names = frozenset(status.slow_storage_nodes)
+        self.slow_names = frozenset(status.slow_storage_nodes) - set(status.reported_storage_nodes)
 
     def suspect_node(self, name: str) -> None:
         """Try `name` after the other nodes, until the log would have marked it as down."""
@@ -351,6 +360,14 @@ class FailoverOperation(Generic[ResultT]):
             attempt.record_progress()
             self._succeeded_names.append(attempt.name)
             self._health.record_success(attempt)
+            self._report_slow_nodes(attempt)
+
+    def _report_slow_nodes(self, winner: NodeRequest) -> None:
+        """If the client's own link is slow, `winner` has lagged too, or was not far faster."""
+        if (report_node := self._health.report_slow_node) and not winner.is_stalled:
+            for other in self._running.values():
+                if other.is_stalled and winner.is_far_faster(other, time.monotonic()):
+                    report_node(other.name, winner.name)
 
     def _record_failure(self, attempt: NodeRequest, reason: str) -> None:
         now_s, policy = time.monotonic(), self._policy

@@ -23,6 +23,7 @@ from hearthline.client.failover import (
 )
 from hearthline.client.retries import SYSTEM_RANDOM, compute_backoff_s
 from hearthline.client.sessions import read_response
+from hearthline.client.slow_node_reports import SlowNodeReporter
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -134,6 +135,7 @@ class HomeTransport:
         self, pool: PoolInfo, coordinator: CoordinatorClient, session: aiohttp.ClientSession
     ) -> None:
         self.storage = _RefreshingStorageClient(pool.storage_nodes, session, self._refresh_nodes)
+        self.storage.health.report_slow_node = SlowNodeReporter(self.storage).report_node
         self._coordinator = coordinator
         self._session = session
         self._nodes = _shuffle_nodes(pool.storage_nodes)  # the home first

@@ -21,6 +21,7 @@ PROTOCOL_HEADER = "Hearthline-Protocol"  # the sender's protocol version, in bot
 POOL_HEADER = "Hearthline-Pool"  # the ID of the pool that answers
 SIGNATURE_HEADER = "Hearthline-Signature"  # of a `FeedRequest`
 CREDENTIAL_HEADER = "Hearthline-Credential"  # a `Signed[FeedRequest]`, which opens a stream
+SLOW_NODES_PATH = "/v1/slow-nodes"
 ARCHIVED_PATH = "/internal/v1/archived"
 LOST_LOG_MESSAGE = "the coordinators have lost their log"  # in a refusal and in an alert
 STREAM_PATH = "/v1/stream"
@@ -39,6 +40,12 @@ create_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = cache(msgspec.json.
 
 class Accepted(msgspec.Struct, frozen=True):
     """The empty response to a message that is in the log and has no receipt."""
+
+
+class SlowNodeReport(msgspec.Struct, frozen=True):
+    """A response of the storage node `node` lagged, and the receiver's was far faster."""
+
+    node: str
 
 
 class CommitRequest(Signed[Commit], frozen=True):

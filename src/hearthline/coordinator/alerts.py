@@ -27,6 +27,7 @@ from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.records import Phase, RoundHeader, Status
+from hearthline.protocol.rounds.slow_links import WORKER_REPORT_LIFETIME_S
 from hearthline.protocol.scoring.explanations import describe_absent_workers, describe_fallback
 from hearthline.protocol.scoring.rules import list_scoring_warnings
 from hearthline.protocol.site_risks import list_site_warnings
@@ -147,9 +148,10 @@ def list_errors(
         yield f"Storage down: {text}. Restart them, or run `hearthline pool remove-storage`."
     links, now_ms = machine.pool.slow_links, machine.time_ms
     disk_names = {entry.node for entry in links.list_reports(now_ms) if entry.has_slow_disk}
+    slow_names = set(status.slow_storage_nodes) - set(status.reported_storage_nodes)
     for cause, names in (
-        ("link is far below storage_bytes_per_s", set(status.slow_storage_nodes) - disk_names),
-        ("disk is far slower than the others", set(status.slow_storage_nodes) & disk_names),
+        ("link is far below storage_bytes_per_s", slow_names - disk_names),
+        ("disk is far slower than the others", slow_names & disk_names),
     ):
         if names:
             yield (
@@ -168,7 +170,7 @@ def list_errors(
         )
     # Validators may only be waiting for their inputs.
     has_cut = any(entry.cut_peers for entry in links.list_reports(now_ms))
-    has_slow_inputs = status.slow_storage_nodes or status.congested_storage_nodes or has_cut
+    has_slow_inputs = slow_names or status.congested_storage_nodes or has_cut
     has_inputs = bool(status.reveal_count) and not has_slow_inputs
     sentences = _describe_delay(machine, status, starting_keys, disconnected_keys, has_inputs)
     if text := " ".join(sentences):
@@ -249,5 +251,11 @@ def list_warnings(
         yield f"Data for {status.remaining_round_count} rounds is left: `hearthline pool add-data`."
     if opening := machine.get_opening():
         yield from (f"Scoring: {text}." for text in list_scoring_warnings(machine.spec, opening))
+    if text := ", ".join(status.reported_storage_nodes):
+        yield (
+            f"Storage slow for workers: {text}. In the last {WORKER_REPORT_LIFETIME_S} s, workers "
+            "reported far faster responses from other nodes. Anybody can send such reports, so "
+            "test the route from outside before you repair it."
+        )
     if status.audit_warning and not _lacks_auditors(machine, disconnected_keys):
         yield f"Pay is waiting: {status.audit_warning}."

@@ -13,7 +13,13 @@ from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.client.timing import MAX_WAIT_MS
 from hearthline.client.uplink import MAX_PROBE_SIZE, PROBE_PATH
 from hearthline.client.warmup import MAX_WARMUP_SIZE, WARMUP_PATH
-from hearthline.client.wire import STAMP_PATH, CommitRequest
+from hearthline.client.wire import (
+    SLOW_NODES_PATH,
+    STAMP_PATH,
+    Accepted,
+    CommitRequest,
+    SlowNodeReport,
+)
 from hearthline.coordinator.endpoints import Endpoint
 from hearthline.protocol.committees.messages import SumClaim
 from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
@@ -54,6 +60,15 @@ _STORAGE_OPERATIONS = (
         "List the storage nodes of the status's `storage_version`.",
         tuple[StorageNode, ...],
         {},
+    ),
+    _Operation(
+        "POST",
+        SLOW_NODES_PATH,
+        "report_slow_node",
+        "Report another node whose response lagged. Many reports raise an alert.",
+        Accepted,
+        {},
+        SlowNodeReport,
     ),
     _Operation(
         "POST",

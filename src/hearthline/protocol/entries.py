@@ -91,11 +91,13 @@ class SlowLinksEntry(LogEntry, frozen=True):
     has_slow_disk: bool = False
     cut_peers: tuple[str, ...] = ()  # which the node reaches only through a coordinator
     is_congested: bool = False  # all its probes lag in a reveal window, and it receives little
+    # By peer: the workers that it served so slowly that they got the response from this node.
+    worker_report_counts: dict[str, int] = msgspec.field(default_factory=dict)
 
     @property
     def is_empty(self) -> bool:
         """Whether the report names no fault."""
-        return not (self.sources or self.has_slow_disk or self.cut_peers or self.is_congested)
+        return self == SlowLinksEntry(self.node, ())
 
 
 class StorageStopped(LogEntry, frozen=True):

@@ -40,9 +40,9 @@ from hearthline.protocol.scoring.decisions import (
     Standing,
 )
 from hearthline.protocol.scoring.measurements import (
-    ExcessLimits,
     Measurement,
     Reference,
+    ReferenceLimits,
     ScoringRules,
     ZeroReason,
 )
@@ -237,6 +237,8 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     coordinators_version: int = 0  # grows when the logged list of coordinators changes
     congested_storage_nodes: tuple[str, ...] = ()  # with a slow or flooded downlink, if most are
     upload_grace_ms: int = 0  # past the deadline, for uploads that a cut may have delayed
+    # Those of `slow_storage_nodes` that only workers report. The pool does not avoid them.
+    reported_storage_nodes: tuple[str, ...] = ()
 
     @property
     def final_round_number(self) -> int:
@@ -286,7 +288,7 @@ class RoundHeader(msgspec.Struct, frozen=True, kw_only=True):
     paid_count: int | None = None  # updates with a reward; None in a round before version 5
     deferred_count: int = 0
     fallback_reason: FallbackReason | None = None  # set if that took an eligible update's weight
-    excess_limits: ExcessLimits | None = None  # under open training, while the shard test is off
+    reference_limits: ReferenceLimits | None = None  # only under open training
     jury_count: int
     worker_reward: int
     validator_reward: int

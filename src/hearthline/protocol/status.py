@@ -13,6 +13,9 @@ def build_status(pool: PoolState, round_: Round | None, down_nodes: tuple[str, .
     """Return the status of `pool` and its open round, with the storage nodes `down_nodes` down."""
     deadlines = round_.windows.deadlines if round_ else Deadlines(0, 0, 0, 0)
     is_training = round_ is not None and round_.opening.capacity > 0
+    slow_names, worker_count = set(pool.get_slow_storage_nodes()), len(pool.established.standings)
+    reported = pool.slow_links.list_reported_nodes(pool.storage_nodes, worker_count, pool.time_ms)
+    reported_names = set(reported).difference(slow_names, down_nodes)
     return Status(
         protocol_version=pool.protocol_version,
         version=pool.status_version,
@@ -37,7 +40,8 @@ def build_status(pool: PoolState, round_: Round | None, down_nodes: tuple[str, .
         storage_version=pool.storage_version,
         coordinators_version=pool.membership.coordinators_version,
         down_storage_nodes=down_nodes,
-        slow_storage_nodes=pool.get_slow_storage_nodes(),
+        slow_storage_nodes=tuple(sorted(slow_names | reported_names)),
+        reported_storage_nodes=tuple(sorted(reported_names)),
         congested_storage_nodes=pool.get_congested_storage_nodes(),
         upload_grace_ms=round_.windows.upload_grace_ms if round_ else 0,
         is_paused=pool.is_paused,

@@ -26,6 +26,7 @@ from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk_probes import DiskMonitor
 from hearthline.storage.heartbeat import HeartbeatLogger
+from hearthline.storage.worker_reports import WorkerReports
 from hearthline.timing import CHECK_INTERVAL_S, RESEND_TIMEOUT_S
 
 LINK_PROBE_PATH = "/internal/v1/link-probe"
@@ -91,6 +92,7 @@ class LinkMonitor:
         self._lags: list[_Lag | None] = [None] * SOURCE_COUNT
         self._sources_changed = Notifier()
         self.disk_monitor = DiskMonitor(context, self._list_sources)
+        self.worker_reports = WorkerReports(context)
         self._latencies_s: dict[str, float] = {}  # the least of each source
         self._sent = _InterfaceRate("bytes_sent")
         self._received = _InterfaceRate("bytes_recv")
@@ -136,6 +138,7 @@ class LinkMonitor:
             context.store.disk.is_slow,
             tuple(sorted(context.peers.health.cut_names)),
             self._heartbeats.link_bytes_per_s < math.inf,
+            self.worker_reports.count_reports(),
         )
 
     def _compute_congested_rate(self) -> float:

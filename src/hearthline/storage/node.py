@@ -32,7 +32,7 @@ from hearthline.client.storage_transport import (
 )
 from hearthline.client.uplink import PROBE_PATH
 from hearthline.client.warmup import PEER_WARMUP_PATH, WARMUP_PATH
-from hearthline.client.wire import STAMP_PATH
+from hearthline.client.wire import SLOW_NODES_PATH, STAMP_PATH
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_directory
 from hearthline.protocol.committees.messages import SumClaim
@@ -163,6 +163,7 @@ class StorageServer:
                 web.get(STAMP_PATH, self._orphans.serve_stamp),
                 web.get("/v1/reveals/{round_number}/{worker}", self._get_upload_state),
                 web.put(PROBE_PATH, ProbeReceiver().discard_probe),
+                web.post(SLOW_NODES_PATH, self._links.worker_reports.receive_report),
                 web.get(WARMUP_PATH, self._warmer.answer_request),
                 web.get("/v1/updates/{round_number}", self._list_updates),
                 web.put("/v1/sums", self._put_sum),

@@ -1,6 +1,7 @@
 """Which storage nodes have a slow link or disk, or are cut off, by the probes that they log."""
 
 from collections import Counter
+from statistics import median_high
 
 import msgspec
 
@@ -10,6 +11,12 @@ from hearthline.protocol.genesis import StorageNode
 SOURCE_COUNT = 2  # each node probes this many peers, and as many probe it
 REPORT_LIFETIME_MS = 15_000
 CUT_DELAY_MS = 10_000  # a slow node looks cut off until two probes have lagged at each observer
+WORKER_REPORT_LIFETIME_S = 300  # workers that have left a node do not return to test it
+
+# A few workers have a bad route to any node, and a slow or overloaded pool has reports about all.
+_MIN_WORKER_REPORT_COUNT = 3
+_MIN_WORKER_REPORT_PERCENT = 10  # of a node's share of the workers
+_WORKER_REPORT_RATIO = 4  # to the median of the other nodes
 
 
 class SlowLinks(msgspec.Struct):
@@ -69,6 +76,26 @@ class SlowLinks(msgspec.Struct):
             nodes, now_ms
         )
         return tuple(sorted(slow_names)) if is_avoidable else ()
+
+    def list_reported_nodes(
+        self, nodes: tuple[StorageNode, ...], worker_count: int, now_ms: int
+    ) -> list[str]:
+        """Return the `nodes` that far more workers have left than the others.
+
+        Anybody can forge these reports, so no decision may depend on the result.
+        """
+        counts = Counter[str]()
+        for entry in self.list_reports(now_ms):
+            counts.update(entry.worker_report_counts)
+        share = worker_count * _MIN_WORKER_REPORT_PERCENT // (100 * max(1, len(nodes)))
+
+        def is_reported(name: str) -> bool:
+            others = [counts[node.name] for node in nodes if node.name != name]
+            return bool(others) and counts[name] >= _WORKER_REPORT_RATIO * median_high(others)
+
+        min_count = max(_MIN_WORKER_REPORT_COUNT, share)
+        names = (node.name for node in nodes if counts[node.name] >= min_count)
+        return list(filter(is_reported, names))
 
     def get_congested_nodes(self, nodes: tuple[StorageNode, ...], now_ms: int) -> tuple[str, ...]:
         """Return the `nodes` that report a congested downlink, unless they are a minority."""
