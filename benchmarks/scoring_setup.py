@@ -24,6 +24,7 @@ def build_parser(description):
     parser.add_argument("--shard", type=int, default=64, help="sequences; 0 lets `init` choose")
     parser.add_argument("--options", default="{}", help="fields of ModelOptions, as JSON")
     parser.add_argument("--batches", type=int, default=16, help="in the pooled gradient")
+    parser.add_argument("--mode", choices=["replayed", "open"], default="replayed")
     parser.add_argument("--previews", action="store_true", help="needs a large rank in --options")
     parser.add_argument("--first-round", type=int, default=1, help="earlier rounds have 8 workers")
     parser.add_argument("--seed", type=int, default=202)
@@ -48,7 +49,8 @@ def start_study(arguments):
     """Return the pool and its state at the start of `arguments.first_round`."""
     pool, state = load_pool(arguments, arguments.data)
     scoring = replace(pool.parameters.scoring, gradient_batch_count=arguments.batches)
-    parameters = replace(pool.parameters, scoring=scoring)
+    training = replace(pool.parameters.training, mode=arguments.mode)
+    parameters = replace(pool.parameters, scoring=scoring, training=training)
     if arguments.previews:
         parameters = replace(parameters, min_preview_update_size=1)
         if not choose_preview_format(parameters, pool.network.spec.value_count, is_screened=True):

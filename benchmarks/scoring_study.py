@@ -101,7 +101,7 @@ def main():
         validator_count=arguments.validators,
         screened_count=arguments.validators * arguments.workers_per_validator,
         checks_honest_rows=False,
-        has_replays=True,
+        has_replays=arguments.mode == "replayed",
         max_distinct_count=arguments.distinct,
         process_count=arguments.processes,
     )

@@ -51,7 +51,7 @@ from hearthline.protocol.scoring.measurements import LOSS_SCALE
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rewards import PayInput, compute_worker_rewards
 from hearthline.protocol.scoring.rules import (
-    compute_excess_limits,
+    compute_reference_limits,
     compute_rules,
     compute_vetted_quota,
 )
@@ -227,7 +227,7 @@ class StudyRound:
             for item in outcomes
             if item.standing is Standing.REFERENCE and not item.has_false_row
         )
-        limits = compute_excess_limits(self._network.spec, self.opening, self.rules, samples)
+        limits = compute_reference_limits(self._network.spec, self.opening, self.rules, samples)
         for item in outcomes:
             result = compute_credit(
                 self.rules,
@@ -237,7 +237,7 @@ class StudyRound:
                 standing=item.standing,
                 verdict=item.verdict,
                 is_certified=is_certified,
-                excess_limits=limits,
+                reference_limits=limits,
             )
             item.zero_reason, item.deferral_reason = result.zero_reason, result.deferral_reason
             item.credit, item.weight = result.credit, result.weight

@@ -10,4 +10,4 @@
 - **Its cost:** An independent check trained 20 honest keys (tiny model, shards of 16, seed 9901) for three rounds after an addition of Russian text, and took each one or three of them as the references.
   With 28%, the limits zeroed nothing. With 90%, they applied in the third round: they zeroed 17 of 380 and 4 of 340 updates, and took the weight of 9%. The other tests had [zeroed all 20](open-training-zeroes-new-script.md) in the two rounds before.
 - **What remains:** If no reference update is revealed, or it has no excess itself, a copy has the measurements of an honest update. Paying nobody would zero all honest keys.
-- **Test:** `tests/protocol/test_excess_limits.py`.
+- **Test:** `tests/protocol/test_reference_limits.py`.

@@ -27,7 +27,7 @@ async def explain_outcome(result, rules=RULES, fallback_reason=None):
     connection.coordinator.get_challenge.return_value.rules = rules
     sender = SubmissionSender(connection, None, Mock())
     return await sender._explain_result(
-        Mock(fallback_reason=fallback_reason, excess_limits=None), result, None
+        Mock(fallback_reason=fallback_reason, reference_limits=None), result, None
     )
 
 

@@ -46,8 +46,8 @@ from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rewards import compute_validator_rewards
 from hearthline.protocol.scoring.rules import (
     compute_capacity,
-    compute_excess_limits,
     compute_newcomer_capacity,
+    compute_reference_limits,
     compute_rules,
     compute_vetted_quota,
 )
@@ -133,7 +133,7 @@ def find_stored_problems(
     yield from _check_opening(job.model, record)
     yield from _check_slots(job.model, body)
     yield from _check_deadlines(record, previous.view if previous else None)
-    yield from _check_excess_limits(job.model, record)
+    yield from _check_reference_limits(job.model, record)
     yield from _check_updates(pool_id, record)
     yield from _check_rewards(record)
     yield from _check_totals(record)
@@ -292,15 +292,15 @@ def _check_deadlines(record: RoundRecord, previous: RoundRecord | None) -> Itera
             yield f"it opened at {opened_ms} ms, before the previous round's deadline, {end_ms}"
 
 
-def _check_excess_limits(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
+def _check_reference_limits(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
     body = record.body
     samples = (
         (item.measurement, item.commit.body.sequence_count)
         for item in body.updates
         if item.standing is Standing.REFERENCE and item.measurement and not item.has_false_row
     )
-    expected = compute_excess_limits(spec, body.opening, body.challenge.rules, samples)
-    yield from compare_values("excess_limits", record.header.excess_limits, expected)
+    expected = compute_reference_limits(spec, body.opening, body.challenge.rules, samples)
+    yield from compare_values("reference_limits", record.header.reference_limits, expected)
 
 
 def _check_updates(pool_id: Digest, record: RoundRecord) -> Iterator[str]:
@@ -346,7 +346,7 @@ def _check_credit(record: RoundRecord, update: UpdateResult) -> Iterator[str]:
             standing=update.standing,
             verdict=update.replay,
             is_certified=record.header.fallback_reason is None,
-            excess_limits=record.header.excess_limits,
+            reference_limits=record.header.reference_limits,
         )
     for name, value in msgspec.structs.asdict(expected).items():
         if getattr(update, name) != value:

@@ -49,7 +49,7 @@ from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import BatchId, RoundChallenge, RoundOpening
 from hearthline.protocol.scoring.decisions import FallbackReason, Standing
-from hearthline.protocol.scoring.measurements import ExcessLimits
+from hearthline.protocol.scoring.measurements import ReferenceLimits
 from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.shards import Shard
 
@@ -79,7 +79,7 @@ class CommitteeResults(NamedTuple):
     evaluation_loss: int | None
     sample_disputes: dict[PublicKey, SampleDispute]
     fallback_reason: FallbackReason | None
-    excess_limits: ExcessLimits | None
+    reference_limits: ReferenceLimits | None
 
 
 def compute_max_suspended_count(validator_count: int) -> int:
@@ -330,7 +330,7 @@ class Committees:
             evaluation_loss=evaluation.row[0] if evaluation else None,
             sample_disputes=self.replays.list_disputes(),
             fallback_reason=self.replays.fallback_reason,
-            excess_limits=attempt.scores.excess_limits if attempt else None,
+            reference_limits=attempt.scores.reference_limits if attempt else None,
         )
 
     def _add_penalized_answers(self, evidence: Evidence) -> Evidence:

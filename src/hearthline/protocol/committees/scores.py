@@ -15,9 +15,9 @@ from hearthline.protocol.committees.sums import SumAssigner
 from hearthline.protocol.committees.waves import Waves
 from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.decisions import ReplayVerdict, Standing
-from hearthline.protocol.scoring.measurements import ExcessLimits, Measurement
+from hearthline.protocol.scoring.measurements import Measurement, ReferenceLimits
 from hearthline.protocol.scoring.reference import Sample
-from hearthline.protocol.scoring.rules import compute_excess_limits
+from hearthline.protocol.scoring.rules import compute_reference_limits
 
 
 class ScoredUpdate(msgspec.Struct, frozen=True, gc=False):
@@ -35,7 +35,7 @@ class Scores:
     """Fixes a leaf's weights when it locks, as if the round were certified.
 
     A later fallback replaces the merge with one of the few updates that keep their weight. So do
-    new `excess_limits` that change a weight. A false row that is found later changes only pay.
+    new `reference_limits` that change a weight. A false row that is found later changes only pay.
     """
 
     def __init__(
@@ -46,7 +46,7 @@ class Scores:
         self.version = 0  # grows when `updates` changes
         self.waiting_ms: dict[Leaf, int] = {}  # since when each locked leaf awaits its weights
         self.divergence_votes = DivergenceVotes(context)
-        self.excess_limits: ExcessLimits | None = None
+        self.reference_limits: ReferenceLimits | None = None
         self._reference_samples: list[Sample] = []  # of the scored leaves
         self._context = context
         self._replays = replays
@@ -125,12 +125,12 @@ class Scores:
         elif leaf.failed_checks:
             self._accused_leaves[leaf.leaf_index] = (leaf, leaf.failed_checks)
         self._score_leaf(leaf)
-        if self._update_excess_limits(leaf):
+        if self._update_reference_limits(leaf):
             self._rescore_leaves()
         else:
             self._fix_weights(leaf)
 
-    def _update_excess_limits(self, leaf: Leaf) -> bool:
+    def _update_reference_limits(self, leaf: Leaf) -> bool:
         """Apply the reference updates of the scored `leaf`; return if a fixed weight changes."""
         registry, rules = self._context.registry, self._context.rules
         for update in leaf.updates if rules.is_training_open else ():
@@ -139,10 +139,10 @@ class Scores:
                 assert scored.measurement is not None
                 self._reference_samples.append((scored.measurement, update.shard.sequence_count))
         samples = self._reference_samples
-        limits = compute_excess_limits(registry.spec, registry.opening, rules, samples)
-        if limits == self.excess_limits:
+        limits = compute_reference_limits(registry.spec, registry.opening, rules, samples)
+        if limits == self.reference_limits:
             return False
-        self.excess_limits = limits
+        self.reference_limits = limits
         indexes = self.updates.keys() - set(leaf.update_indexes)
         weights = {index: self.updates[index].result.weight for index in indexes}
         for item in self._scored_leaves:
@@ -170,7 +170,7 @@ class Scores:
         update = item.update
         verdict, is_false = self._replays.get_verdict(update), accused_rows.get(update.update_index)
         has_false_row, has_accused_row = is_false is True, is_false is False
-        inputs = (item.measurement, is_false, verdict, self._is_certified, self.excess_limits)
+        inputs = (item.measurement, is_false, verdict, self._is_certified, self.reference_limits)
         known_inputs, result = self._estimates.pop(update.update_index, (None, None))
         if result is None or inputs != known_inputs:  # most estimates are right
             result = compute_credit(
@@ -182,7 +182,7 @@ class Scores:
                 verdict=verdict,
                 is_certified=self._is_certified,
                 has_accused_row=has_accused_row,
-                excess_limits=self.excess_limits,
+                reference_limits=self.reference_limits,
             )
         if not scorers:
             self._estimates[update.update_index] = (inputs, result)

@@ -132,7 +132,7 @@ def _discard_outcomes(results: CommitteeResults) -> CommitteeResults:
     """Remove whatever moves money: the fault that stopped the round may have falsified it."""
     validators = [replace(item, pay_units=0, is_slashable=False) for item in results.validators]
     results = results._replace(validators=validators, audits=[], unfinished_audits=[])
-    return results._replace(sample_disputes={}, fallback_reason=None, excess_limits=None)
+    return results._replace(sample_disputes={}, fallback_reason=None, reference_limits=None)
 
 
 def _build_empty_body(round_: Round) -> RoundBody:
@@ -375,7 +375,7 @@ def _build_header(
         paid_count=workers.totals["paid_count"],
         deferred_count=workers.totals["deferred_count"],
         fallback_reason=results.fallback_reason,
-        excess_limits=results.excess_limits,
+        reference_limits=results.reference_limits,
         jury_count=len(body.juries),
         worker_reward=workers.totals["worker_reward"],
         validator_reward=sum(result.reward for result in body.validators),

@@ -18,8 +18,9 @@ from hearthline.protocol.scoring.decisions import (
 )
 from hearthline.protocol.scoring.measurements import (
     NORM_LIMIT_PERCENT,
-    ExcessLimits,
     Measurement,
+    PayLimits,
+    ReferenceLimits,
     ScoringRules,
     ZeroReason,
 )
@@ -32,6 +33,10 @@ _OPEN_ZERO_REASONS = {
     DeferralReason.NOT_FROM_SHARD: ZeroReason.NOT_FROM_SHARD,
     DeferralReason.HARMFUL: ZeroReason.HARMFUL,
     DeferralReason.NO_GAIN: ZeroReason.NO_GAIN,
+}
+_UNMERGED_REASONS = {  # of the tests that `PayLimits` can replace for pay
+    DeferralReason.HARMFUL: NoWeightReason.HIGH_DIVERGENCE,
+    DeferralReason.NOT_FROM_SHARD: NoWeightReason.LOW_EXCESS,
 }
 _STANDING_REASONS = {
     Standing.UNVETTED: NoWeightReason.UNVETTED,
@@ -115,22 +120,47 @@ def find_failed_test(
     return None if has_gain else DeferralReason.NO_GAIN
 
 
+def compute_max_paid_divergence(rules: ScoringRules, limits: PayLimits, gain: int) -> int:
+    """Return the divergence that `gain` explains. Scaling an update changes it quadratically."""
+    gain = min(max(0, gain), limits.gain)
+    return max(rules.max_divergence, limits.max_divergence * gain**2 // limits.gain**2)
+
+
 def _compute_open_credit(
-    rules: ScoringRules, limits: ExcessLimits | None, measurement: Measurement, sequence_count: int
+    rules: ScoringRules,
+    limits: ReferenceLimits | None,
+    measurement: Measurement,
+    sequence_count: int,
+    standing: Standing,
+    failed_test: DeferralReason | None,
 ) -> Credit:
-    """Score an update of open training that has passed the tests of `rules`."""
+    """Score an update of open training, for which `rules` alone give `failed_test`."""
+    gain, no_weight_reason = smooth_gain(measurement.gain, rules.gain_margin), None
+    if failed_test:
+        pay_limits = limits.pay_limits if limits else None
+        if not (pay_limits and gain and failed_test in _UNMERGED_REASONS):
+            return Credit(_OPEN_ZERO_REASONS[failed_test])
+        max_divergence = compute_max_paid_divergence(rules, pay_limits, measurement.gain)
+        row_gain = measurement.gain + measurement.excess
+        if measurement.divergence > max_divergence or row_gain < pay_limits.min_row_gain:
+            return Credit(_OPEN_ZERO_REASONS[failed_test])
+        rules = replace(rules, max_divergence=max_divergence)
+        if standing is not Standing.REFERENCE:
+            no_weight_reason = _UNMERGED_REASONS[failed_test]
 
     def is_below(min_excess: int | None) -> bool:
         changed = replace(rules, min_excess=min_excess)
         limit = compute_min_excess(changed, measurement, max(1, sequence_count))
         return limit is not None and measurement.excess < limit
 
-    if limits and is_below(limits.min_excess):
-        return Credit(ZeroReason.NOT_FROM_SHARD)
-    credit = _limit_gain(rules, smooth_gain(measurement.gain, rules.gain_margin), sequence_count)
-    if limits and is_below(limits.min_weighted_excess):
-        return Credit(None, credit, no_weight_reason=NoWeightReason.LOW_EXCESS)
-    return Credit(None, credit, -(-credit * MAX_WEIGHT // rules.max_credit))
+    if limits and (failed_test or rules.min_excess is None):
+        if is_below(limits.min_excess):
+            return Credit(ZeroReason.NOT_FROM_SHARD)
+        if rules.min_excess is None and is_below(limits.min_weighted_excess):
+            no_weight_reason = no_weight_reason or NoWeightReason.LOW_EXCESS
+    credit = _limit_gain(rules, gain, sequence_count)
+    weight = 0 if no_weight_reason else -(-credit * MAX_WEIGHT // rules.max_credit)
+    return Credit(None, credit, weight, no_weight_reason=no_weight_reason)
 
 
 def find_no_weight_reason(
@@ -158,7 +188,7 @@ def compute_credit(
     verdict: ReplayVerdict | None,
     is_certified: bool,
     has_accused_row: bool = False,
-    excess_limits: ExcessLimits | None = None,
+    reference_limits: ReferenceLimits | None = None,
 ) -> Credit:
     """Score one update. A replay that reproduces it overrides the statistical tests."""
     if not 0 <= measurement.norm <= rules.max_update_norm:
@@ -168,9 +198,9 @@ def compute_credit(
     gain = smooth_gain(measurement.gain, rules.gain_margin)
     deferral_reason = find_failed_test(rules, measurement, sequence_count, has_false_row)
     if rules.is_training_open:
-        if deferral_reason is not None:
-            return Credit(_OPEN_ZERO_REASONS[deferral_reason])
-        return _compute_open_credit(rules, excess_limits, measurement, sequence_count)
+        return _compute_open_credit(
+            rules, reference_limits, measurement, sequence_count, standing, deferral_reason
+        )
     if verdict in _REPRODUCED:
         deferral_reason = None
     elif verdict and verdict.is_contradicted:

@@ -65,6 +65,7 @@ class NoWeightReason(StrEnum):
     FALLBACK = "fallback"
     PARTIAL_SHARD = "partial_shard"
     LOW_EXCESS = "low_excess"
+    HIGH_DIVERGENCE = "high_divergence"
     NO_GAIN = "no_gain"
 
 

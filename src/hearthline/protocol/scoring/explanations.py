@@ -3,7 +3,11 @@
 from msgspec.structs import replace
 
 from hearthline.protocol.records import Phase, RoundHeader, Status, UpdateResult
-from hearthline.protocol.scoring.credit import NOISE_RATIO, compute_min_excess
+from hearthline.protocol.scoring.credit import (
+    NOISE_RATIO,
+    compute_max_paid_divergence,
+    compute_min_excess,
+)
 from hearthline.protocol.scoring.decisions import DeferralReason, FallbackReason, NoWeightReason
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ScoringRules, ZeroReason
 
@@ -53,6 +57,10 @@ _NO_WEIGHTS = {
     ),
     NoWeightReason.LOW_EXCESS: (
         "The update's excess gain on its shard is under about half of the reference updates'."
+    ),
+    NoWeightReason.HIGH_DIVERGENCE: (
+        "The update's divergence is above the limit. It is paid because the reference updates' is "
+        "as high."
     ),
     NoWeightReason.NO_GAIN: "The update does not lower the loss on the round's held-out batches.",
 }
@@ -108,12 +116,18 @@ def describe_limit(result: UpdateResult, header: RoundHeader | None, rules: Scor
     reason, measurement = result.zero_reason or result.deferral_reason, result.measurement
     if reason is None or measurement is None:
         return ""
+    limits = header.reference_limits if header else None
+    pay_limits = limits.pay_limits if limits else None
     if measurement.norm == 0:
         return "The update is all zeros: training did not change the adapter."
     if measurement.norm > rules.max_update_norm:
         return f"Measured norm: {measurement.norm} (maximum {rules.max_update_norm})."
     if reason is ZeroReason.HARMFUL or reason is DeferralReason.HARMFUL:
-        value, limit = measurement.divergence / LOSS_SCALE, rules.max_divergence / LOSS_SCALE
+        maximum = rules.max_divergence
+        if pay_limits:
+            maximum = compute_max_paid_divergence(rules, pay_limits, measurement.gain)
+        maximum = maximum if measurement.divergence > maximum else rules.max_divergence
+        value, limit = measurement.divergence / LOSS_SCALE, maximum / LOSS_SCALE
         return f"Measured divergence: {value:g} (maximum {limit:g})."
     if reason is ZeroReason.NO_GAIN or reason is DeferralReason.NO_GAIN:
         value, limit = measurement.gain / LOSS_SCALE, -rules.gain_margin / LOSS_SCALE
@@ -122,8 +136,8 @@ def describe_limit(result: UpdateResult, header: RoundHeader | None, rules: Scor
         row_gain = (measurement.gain + measurement.excess) / LOSS_SCALE
         limit = rules.reference_credit / NOISE_RATIO / LOSS_SCALE
         return f"Measured gain on the shard: {row_gain:g} (minimum {limit:g})."
-    if header and header.excess_limits:
-        rules = replace(rules, min_excess=header.excess_limits.min_excess)
+    if limits and rules.min_excess is None:
+        rules = replace(rules, min_excess=limits.min_excess)
     minimum = compute_min_excess(rules, measurement, result.commit.body.sequence_count)
     is_shard_test = reason is ZeroReason.NOT_FROM_SHARD or reason is DeferralReason.NOT_FROM_SHARD
     if is_shard_test and minimum is not None and measurement.excess < minimum:

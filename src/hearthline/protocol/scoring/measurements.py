@@ -19,6 +19,7 @@ MALFORMED_NORM = -1
 MIN_SEQUENCE_COUNT = 8  # per update; fewer rows cannot tell an own update from a foreign one
 MAX_GRADIENT_BATCH_COUNT = 64
 GRADIENT_PASS_COST = 3  # a forward pass, and a backward pass that counts as two
+CEILING_FACTOR = 2  # validators round a larger divergence too differently
 NORM_LIMIT_PERCENT = 125  # of the reference norm; a larger limit only admits noise and poison
 
 ScoringMode = Literal["exact", "bounded"]
@@ -96,11 +97,23 @@ class Reference(msgspec.Struct, frozen=True, kw_only=True):
     added_segment_count: int = 0
 
 
-class ExcessLimits(msgspec.Struct, frozen=True):
-    """The shard test that a round's own reference updates set, if `ScoringRules` has none."""
+class PayLimits(msgspec.Struct, frozen=True):
+    """What pays an update that fails a test of `ScoringRules`, which predate a change of the text.
+
+    Poison can have the same measurements, so only a reference worker's update is then merged.
+    """
+
+    gain: int  # of a typical reference update
+    max_divergence: int  # at that gain; it falls with the square of a lower one
+    min_row_gain: int
+
+
+class ReferenceLimits(msgspec.Struct, frozen=True):
+    """The limits that a round's own reference updates set under open training."""
 
     min_excess: int | None  # for pay; None if an honest update might not have that much
-    min_weighted_excess: int
+    min_weighted_excess: int | None  # None if the reference updates have no excess
+    pay_limits: PayLimits | None = None
 
 
 class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
@@ -118,6 +131,7 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     shard_sequence_count: int
     max_update_norm: int
     max_divergence: int
+    ceiling_factor: int = CEILING_FACTOR  # of `divergence_ceiling` over `max_divergence`
     max_row_error: int
     min_excess: int | None  # of a typical update; None if the statistical shard test is off
 
@@ -142,4 +156,4 @@ class ScoringRules(msgspec.Struct, frozen=True, kw_only=True):
     @property
     def divergence_ceiling(self) -> int:
         """The largest reported divergence."""
-        return 2 * self.max_divergence
+        return self.ceiling_factor * self.max_divergence

@@ -7,7 +7,12 @@ from msgspec.structs import replace
 
 from hearthline.protocol.records import RoundBody, RoundOpening, UpdateResult
 from hearthline.protocol.scoring.decisions import ReplayVerdict
-from hearthline.protocol.scoring.measurements import NORM_LIMIT_PERCENT, Measurement, Reference
+from hearthline.protocol.scoring.measurements import (
+    CEILING_FACTOR,
+    NORM_LIMIT_PERCENT,
+    Measurement,
+    Reference,
+)
 from hearthline.protocol.training.procedure import TrainingProcedure
 
 Sample = tuple[Measurement, int]  # of an honest update, with its sequence count
@@ -89,6 +94,7 @@ def compute_next_reference(body: RoundBody) -> Reference:
         return replace(reference, stale_round_count=reference.stale_round_count + 1)
     latest = summarize_samples(reference, samples)
     gain = min(2 * reference.gain + 2, max(reference.gain // 4, latest.gain))
+    divergence = min(latest.divergence, CEILING_FACTOR * body.challenge.rules.max_divergence)
     return replace(
         latest,
         added_segment_count=len(body.opening.data[1:]),
@@ -96,7 +102,7 @@ def compute_next_reference(body: RoundBody) -> Reference:
         path_length=compute_path_length(body.opening.procedure),
         # A geometric mean follows the steep fall of the first rounds.
         gain=isqrt(reference.gain * gain),
-        divergence=(reference.divergence + latest.divergence) // 2,
+        divergence=(reference.divergence + divergence) // 2,
         excess=min(latest.excess, (reference.excess + latest.excess) // 2),
         spread=(reference.spread + latest.spread) // 2,
     )

@@ -29,9 +29,10 @@ from hearthline.protocol.scoring.measurements import (
     GRADIENT_PASS_COST,
     LOSS_SCALE,
     MIN_SEQUENCE_COUNT,
-    ExcessLimits,
     Measurement,
+    PayLimits,
     Reference,
+    ReferenceLimits,
     RowCheck,
     ScoringRules,
 )
@@ -49,6 +50,8 @@ _MIN_GRADIENT_TASK_COUNT = 2  # per validator; the capacity leaves room for thes
 _MIN_SLICE_TOKEN_COUNT = 24
 _MAX_SLICE_TOKEN_COUNT = 512
 _MAX_STALE_ROUND_COUNT = 2  # with an older reference, the shard test is off
+# While the model learns a new script, honest divergences reached 10 times `max_divergence`.
+_NEW_DATA_CEILING_FACTOR = 64
 _MAX_ROW_COUNT = 6  # per update and member
 
 
@@ -205,14 +208,15 @@ def choose_excess_limit(reference: Reference, row_count: int, held_out_count: in
     return limit if limit > error else None
 
 
-def compute_excess_limits(
+def compute_reference_limits(
     spec: ModelSpec, opening: RoundOpening, rules: ScoringRules, samples: Iterable[Sample]
-) -> ExcessLimits | None:
+) -> ReferenceLimits | None:
     """Return the limits that follow from the round's reference updates without a false row.
 
-    Only open training needs them, since it cannot defer pay while `rules` has no shard test.
+    Only open training needs them, since it cannot defer pay while `rules` has no shard test, or
+    while its limits do not fit the text.
     """
-    if not rules.is_training_open or rules.min_excess is not None:
+    if not rules.is_training_open:
         return None
     samples = [
         (row, count)
@@ -223,9 +227,19 @@ def compute_excess_limits(
         return None
     typical = summarize_samples(opening.reference, samples)
     counts = (typical.sequence_count, rules.gradient_batch_count * spec.batch_sequence_count)
-    if typical.excess <= compute_excess_error(typical, *counts):
+    pay_limits = None
+    if has_unmeasured_data(opening) or 2 * typical.divergence > rules.max_divergence:
+        limit = typical.divergence * opening.parameters.scoring.max_divergence_percent // 100
+        min_row_gain = min(row.gain + row.excess for row, _ in samples) // 2
+        pay_limits = PayLimits(typical.gain, min(limit, rules.divergence_ceiling - 1), min_row_gain)
+    has_excess = typical.excess > compute_excess_error(typical, *counts)
+    if not (pay_limits or (has_excess and rules.min_excess is None)):
         return None
-    return ExcessLimits(choose_excess_limit(typical, *counts), typical.excess // 2)
+    if not has_excess:
+        return ReferenceLimits(None, None, pay_limits)
+    # A few updates can miss the rows that make an excess vary.
+    typical = replace(typical, spread=max(typical.spread, opening.reference.spread))
+    return ReferenceLimits(choose_excess_limit(typical, *counts), typical.excess // 2, pay_limits)
 
 
 def list_scoring_warnings(spec: ModelSpec, opening: RoundOpening) -> list[str]:
@@ -267,6 +281,8 @@ def compute_rules(
     parameters = opening.parameters
     counts = (shard_count, validator_count, screened_count, unscreened_count)
     rules = build_rules(spec, parameters, reference, *counts)
+    if rules.is_training_open and (has_unmeasured_data(opening) or rules.min_excess is None):
+        rules = replace(rules, ceiling_factor=_NEW_DATA_CEILING_FACTOR)
     replay_count = count_announced_replays(parameters, validator_count, parameters.max_workers)
     requires_replay = not rules.is_training_open and can_outlast_report_delay(opening, replay_count)
     return replace(rules, requires_partial_shard_replay=requires_replay)

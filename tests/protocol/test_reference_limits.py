@@ -1,4 +1,4 @@
-"""Under open training, the round's own reference updates replace a shard test that is off."""
+"""Under open training, the round's own reference updates replace limits that do not fit."""
 
 from unittest import mock
 
@@ -15,6 +15,7 @@ from hearthline.protocol.scoring.decisions import NoWeightReason
 from hearthline.protocol.scoring.explanations import explain_result
 from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.training.procedure import TrainingConfig
+from tests.protocol.test_evidence import change_value
 from tests.support.certification import get_results
 from tests.support.committees import (
     finish_round,
@@ -66,7 +67,7 @@ def test_open_training_pays_no_copy_that_the_reference_update_distinguishes(is_s
     _, record = run_open_round(KEYS[:2], is_shard_test_on=is_shard_test_on)
     results = get_results(record)
     assert [results[key].reward > 0 for key in KEYS[:2]] == [True, False]
-    assert (record.header.excess_limits is None) == is_shard_test_on
+    assert (record.header.reference_limits is None) == is_shard_test_on
     text = explain_result(results[COPY_KEY], record.header, record.body.challenge.rules)
     assert "Measured excess gain on the shard: 0 (minimum" in text
 
@@ -83,7 +84,7 @@ def test_late_reference_update_removes_a_copy_from_the_merge():
 def test_excess_near_its_standard_error_takes_only_the_weight_of_a_copy():
     _, record = run_open_round(honest=TYPICAL._replace(spread=4 * TYPICAL.excess))
     results = get_results(record)
-    assert record.header.excess_limits.min_excess is None
+    assert record.header.reference_limits.min_excess is None
     assert results[COPY_KEY].no_weight_reason is NoWeightReason.LOW_EXCESS
     assert all(results[key].weight and results[key].reward for key in HONEST_KEYS)
 
@@ -100,22 +101,60 @@ def test_excess_near_its_standard_error_takes_only_the_weight_of_a_copy():
 def test_copy_is_paid_unless_a_full_reference_update_has_an_excess(options):
     """This is a limit of open training: nothing then distinguishes a copy."""
     _, record = run_open_round(**options)
-    assert record.header.excess_limits is None
+    assert record.header.reference_limits is None
     assert all(get_results(record)[key].reward for key in (COPY_KEY, *HONEST_KEYS))
 
 
 @pytest.mark.parametrize("min_excess", [None, 1])
 def test_verify_recomputes_the_limits(min_excess):
     pool, record = run_open_round()
-    limits = min_excess and replace(record.header.excess_limits, min_excess=min_excess)
-    record = replace(record, header=replace(record.header, excess_limits=limits))
+    limits = min_excess and replace(record.header.reference_limits, min_excess=min_excess)
+    record = replace(record, header=replace(record.header, reference_limits=limits))
     record = sign_record(record, pool.secret, pool.machine.pool_id)
-    assert "excess_limits" in " ".join(list_problems(pool.genesis_json, [record]))
+    assert "reference_limits" in " ".join(list_problems(pool.genesis_json, [record]))
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-training-zeroes-new-script")
 def test_open_training_pays_updates_that_diverge_as_much_as_the_reference_update():
     pool = create_pool(8, training=TrainingConfig(mode="open"), reference_workers=(REFERENCE_KEY,))
     pool.propose_entry(AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
     record = PayStudy(pool).run_round(dict.fromkeys(KEYS, Work(divergence_ratio=6)))
     assert {update.zero_reason for update in record.body.updates} == {None}
+
+
+def run_changed_round(reference_work, works, *, adds_data=True):
+    """Return a pool, and a round in which the reference worker submits `reference_work`."""
+    pool = create_pool(8, training=TrainingConfig(mode="open"), reference_workers=(REFERENCE_KEY,))
+    if adds_data:
+        pool.propose_entry(AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
+    works = {REFERENCE_KEY: reference_work} | dict(zip(HONEST_KEYS, works, strict=False))
+    return pool, PayStudy(pool).run_round(works)
+
+
+@pytest.mark.parametrize("adds_data", [True, False])
+def test_update_above_the_divergence_limit_is_merged_only_from_a_reference_worker(adds_data):
+    works = [Work(divergence_ratio=7), Work(gain_ratio=0.3, divergence_ratio=7), Work()]
+    works.append(Work(divergence_ratio=25))
+    pool, record = run_changed_round(Work(divergence_ratio=6), works, adds_data=adds_data)
+    results = get_results(record)
+    diverged, cancelling, ordinary, poison = map(results.get, HONEST_KEYS[:4])
+    assert results[REFERENCE_KEY].weight and ordinary.weight
+    assert (diverged.reward, diverged.weight) == (ordinary.reward, 0)
+    assert diverged.no_weight_reason is NoWeightReason.HIGH_DIVERGENCE
+    assert cancelling.zero_reason is poison.zero_reason is ZeroReason.HARMFUL
+    assert list_problems(pool.genesis_json, [record]) == []
+
+    forged = change_value(record, "header.reference_limits.pay_limits.gain", lambda gain: gain + 1)
+    forged = sign_record(forged, pool.secret, pool.machine.pool_id)
+    assert "reference_limits" in " ".join(list_problems(pool.genesis_json, [forged]))
+
+
+def test_added_data_raises_no_limit_unless_the_reference_update_diverges():
+    _, record = run_changed_round(Work(), [Work(divergence_ratio=6)])
+    assert get_results(record)[HONEST_KEYS[0]].zero_reason is ZeroReason.HARMFUL
+
+
+def test_divergence_of_a_new_script_raises_the_next_limit_no_more_than_any_other():
+    pool, record = run_changed_round(Work(divergence_ratio=100), [])
+    limit = record.body.challenge.rules.max_divergence
+    assert record.body.updates[0].weight
+    assert pool.machine.pool.reference.divergence == world.REFERENCE.divergence // 2 + limit
