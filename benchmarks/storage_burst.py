@@ -166,9 +166,8 @@ def start_clients(cluster, network, options, template, submissions, deadline_s, 
     return paths
 
 
-async def starve_node(processes, name, deadline_s, options):
+async def starve_node(processes, name, options):
     """Let the node `name` run for only a share of each period, as beside busy processes."""
-    await asyncio.sleep(deadline_s - options.fault_lead_s - time.monotonic())
     while True:
         processes.pause_node(name)
         try:
@@ -176,6 +175,25 @@ async def starve_node(processes, name, deadline_s, options):
         finally:
             processes.resume_node(name)
         await asyncio.sleep(STARVATION_PERIOD_S * options.starved_share)
+
+
+def occupy_core(core):
+    os.sched_setaffinity(0, [core])
+    while True:
+        pass
+
+
+def share_core(cluster, options, stack):
+    """Move nodes of one copyset to a core with busy processes, and all others off that core."""
+    processes, (*other_cores, core) = cluster.processes, sorted(os.sched_getaffinity(0))
+    names = cluster.client.placement.copysets[cluster.names[0]][: options.contended_nodes]
+    for name in processes.names:
+        for thread in psutil.Process(processes.get_pid(name)).threads():
+            with contextlib.suppress(ProcessLookupError):
+                os.sched_setaffinity(thread.id, [core] if name in names else other_cores)
+    for index in range(round(1 / options.starved_share) - len(names)):
+        processes.start_node(f"busy-{index}", f"{__spec__.name}:occupy_core", {"core": core})
+        stack.callback(processes.kill_node, f"busy-{index}")
 
 
 async def run_round(cluster, network, options, seed):
@@ -192,17 +210,18 @@ async def run_round(cluster, network, options, seed):
     status = await cluster.coordinator.get_status()
     deadline_s = time.monotonic() + (status.reveal_deadline_ms - status.now_ms) / 1000
     paths = start_clients(cluster, network, options, template, submissions, deadline_s, seed)
-    if options.fault == "starve":
-        starvation = asyncio.create_task(
-            starve_node(processes, cluster.names[0], deadline_s, options)
-        )
-    elif options.fault:
-        await asyncio.sleep(deadline_s - options.fault_lead_s - time.monotonic())
-        getattr(processes, f"{options.fault}_node")(cluster.names.pop())
-    await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
-    seal_s = time.monotonic() - deadline_s
-    if options.fault == "starve":
-        starvation.cancel()
+    with contextlib.ExitStack() as stack:
+        if options.fault:
+            await asyncio.sleep(deadline_s - options.fault_lead_s - time.monotonic())
+        if options.fault == "starve":
+            starvation = starve_node(processes, cluster.names[0], options)
+            stack.callback(asyncio.create_task(starvation).cancel)
+        elif options.fault == "contend":
+            share_core(cluster, options, stack)
+        elif options.fault:
+            getattr(processes, f"{options.fault}_node")(cluster.names.pop())
+        await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
+        seal_s = time.monotonic() - deadline_s
     nodes = [psutil.Process(processes.get_pid(name)) for name in cluster.names]
     cpu_s = sum(sum(node.cpu_times()[:2]) for node in nodes) / len(nodes)
     values = decode_update(cluster.spec, PARAMETERS.training.shard_sequence_count, template)[0]
@@ -303,7 +322,8 @@ def main():
     parser.add_argument("--readers", type=int, default=7, help="of each logged reveal")
     parser.add_argument("--voters", type=int, default=12, help="that fetch the mean at once")
     parser.add_argument("--vote-s", type=float, default=1, help="that they then need")
-    parser.add_argument("--fault", choices=["kill", "pause", "starve"], help="of one storage node")
+    parser.add_argument("--fault", choices=["kill", "pause", "starve", "contend"], help="of a node")
+    parser.add_argument("--contended-nodes", type=int, default=1, help="that share a busy core")
     parser.add_argument("--starved-share", type=float, default=0.1, help="of its time that it runs")
     parser.add_argument("--fault-lead-s", type=float, default=5, help="fault to deadline")
     parser.add_argument("--processes", type=int, default=8, help="for workers and readers")
