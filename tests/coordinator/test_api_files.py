@@ -11,7 +11,7 @@ from nacl.signing import SigningKey
 from safetensors.numpy import load as load_safetensors
 
 from hearthline.protocol.errors import ErrorCode
-from hearthline.storage.node import StorageServer
+from hearthline.storage.endpoints import StorageServer
 from scripts.generate_api_files import DOCS_DIRECTORY, build_files
 
 VECTORS = json.loads((DOCS_DIRECTORY / "test-vectors.json").read_text())
