@@ -5,7 +5,7 @@ import math
 from dataclasses import dataclass, field
 from typing import Literal
 
-from hearthline.client.storage_reveals import UploadState
+from hearthline.client.reveal_sender import UploadState
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError

@@ -9,7 +9,7 @@ from types import SimpleNamespace
 from typing import Any, TypeVar
 from unittest.mock import patch
 
-from hearthline.client import failover, home_transport, retries, storage_reveals
+from hearthline.client import failover, home_transport, retries, reveal_sender, storage_reveals
 
 ResultT = TypeVar("ResultT")
 
@@ -41,7 +41,7 @@ def run_in_virtual_time(coroutine: Coroutine[Any, Any, ResultT], rng: random.Ran
     with contextlib.ExitStack() as stack:
         runner = asyncio.Runner(debug=False, loop_factory=_VirtualLoop)
         clock = SimpleNamespace(monotonic=runner.get_loop().time)
-        for module in (failover, home_transport, storage_reveals):
+        for module in (failover, home_transport, reveal_sender, storage_reveals):
             stack.enter_context(patch.object(module, "time", clock))
         for module in (home_transport, retries):
             stack.enter_context(patch.object(module, "SYSTEM_RANDOM", rng))

@@ -17,14 +17,10 @@ from devtools.simulation.virtual_time import run_in_virtual_time
 from hearthline import service
 from hearthline.client import connector, home_transport
 from hearthline.client.failover import NodeHealth
+from hearthline.client.reveal_sender import REPORTS_CONTENT_TYPE, UploadReport, UploadState
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
-from hearthline.client.storage_reveals import (
-    REPORTS_CONTENT_TYPE,
-    RevealUpload,
-    UploadReport,
-    UploadState,
-)
+from hearthline.client.storage_reveals import RevealUpload
 from hearthline.coordinator import relay_api
 from hearthline.coordinator.concurrency import TaskCache
 from hearthline.coordinator.replication.certificates import write_credentials

@@ -8,8 +8,9 @@ from types import SimpleNamespace
 
 import pytest
 
-from hearthline.client import storage_reveals
-from hearthline.client.storage_reveals import RevealUpload, UploadState
+from hearthline.client import reveal_sender, storage_reveals, timing
+from hearthline.client.reveal_sender import UploadState
+from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.storage_transport import split_buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -20,7 +21,7 @@ DATA = b"update"
 
 @pytest.mark.parametrize("names", [["busy"], ["busy", "idle"]])
 async def test_timely_transfer_is_neither_cancelled_nor_restarted(monkeypatch, names):
-    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 0.01)
+    monkeypatch.setattr(timing, "MIN_PROBE_INTERVAL_S", 0.01)
     monkeypatch.setattr(storage_reveals, "ABANDON_TIMEOUT_S", 600, raising=False)
     counts, is_read = Counter(), asyncio.Event()
 
@@ -48,7 +49,7 @@ async def test_timely_transfer_is_neither_cancelled_nor_restarted(monkeypatch, n
 @pytest.mark.parametrize("is_connection_dead", [False, True])
 async def test_timely_transfer_stays_open_beside_later_ones(monkeypatch, is_connection_dead):
     """The seal waits longer for a silent node than `ABANDON_TIMEOUT_S`."""
-    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 0.01)
+    monkeypatch.setattr(timing, "MIN_PROBE_INTERVAL_S", 0.01)
     monkeypatch.setattr(storage_reveals, "ABANDON_TIMEOUT_S", 0)
     counts, is_resumed = Counter(), asyncio.Event()
 
@@ -83,7 +84,7 @@ async def test_upload_stays_on_a_node_without_the_log_if_a_new_one_would_be_late
     message = Signed(Reveal(1, "0" * 64, len(DATA), "0" * 64), "0" * 64, "0" * 128)
     transport, now_s = SimpleNamespace(send_request=send_request), time.monotonic()
     upload = RevealUpload(transport, message, DATA, ["other", "cut"], now_s, now_s + remaining_s)
-    end_s = await upload._estimate_end_s(storage_reveals._Transfer("cut", now_s - 200))
+    end_s = await upload._estimate_end_s(reveal_sender.Transfer("cut", now_s - 200))
     assert end_s == (now_s + remaining_s if is_kept else math.inf)
 
 
@@ -100,7 +101,7 @@ async def test_upload_on_a_slow_node_without_the_log_is_compared_with_another(mo
         transfer.probed_size = 0  # so that each probe shows progress
         return await estimate_end_s(transfer)
 
-    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 0.01)
+    monkeypatch.setattr(timing, "MIN_PROBE_INTERVAL_S", 0.01)
     message, counts = (
         Signed(Reveal(1, "0" * 64, len(DATA), "0" * 64), "0" * 64, "0" * 128),
         Counter(),
@@ -120,8 +121,8 @@ async def test_upload_that_a_comparison_has_slowed_ranks_before_a_later_one():
     transport, now_s = SimpleNamespace(send_request=send_request), time.monotonic()
     upload = RevealUpload(transport, message, DATA, ["other", "cut"], now_s, now_s + 350)
     # Alone, each byte takes 100 s. Both transfers have shared the uplink for the last 200 s.
-    first_end_s = await upload._estimate_end_s(storage_reveals._Transfer("cut", now_s - 400))
-    second_end_s = await upload._estimate_end_s(storage_reveals._Transfer("other", now_s - 200))
+    first_end_s = await upload._estimate_end_s(reveal_sender.Transfer("cut", now_s - 400))
+    second_end_s = await upload._estimate_end_s(reveal_sender.Transfer("other", now_s - 200))
     assert first_end_s < second_end_s
 
 
@@ -129,7 +130,7 @@ async def test_upload_that_a_comparison_has_slowed_ranks_before_a_later_one():
 async def test_reveal_leaves_a_node_whose_copies_lag_and_names_it(
     monkeypatch, backlog_ms, expected
 ):
-    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 0.01)
+    monkeypatch.setattr(timing, "MIN_PROBE_INTERVAL_S", 0.01)
     paths, probes = {}, asyncio.Semaphore(0)
 
     async def send_request(name, method, path, *arguments, **options):

@@ -9,7 +9,7 @@ import pytest
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
-from hearthline.client import home_transport, storage_reveals
+from hearthline.client import home_transport, timing
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
 from hearthline.client.models import ModelFollower
@@ -30,7 +30,7 @@ def list_declaration_holders(cluster, messages):
 
 async def test_whole_round_uses_one_connection_and_no_coordinator(cluster, monkeypatch):
     monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 60)
-    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 60)
+    monkeypatch.setattr(timing, "MIN_PROBE_INTERVAL_S", 60)
     async with create_session() as session:
         addresses, create_socket = [], session.connector._socket_factory
         session.connector._socket_factory = lambda item: (

@@ -8,7 +8,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from hearthline.client.storage_reveals import UploadState
+from hearthline.client.reveal_sender import UploadState
 from hearthline.client.uplink import MAX_PROBE_SIZE, PROBE_PATH
 from hearthline.protocol.arithmetic import tensors
 from hearthline.storage import node

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from hearthline.client.storage_reveals import UploadState
+from hearthline.client.reveal_sender import UploadState
 from hearthline.client.timing import MAX_BACKLOG_MS
 from tests.support.disk_faults import inject_fault, start_faulty_storage
 from tests.support.refusals import get_refusal_code

@@ -10,9 +10,10 @@ import pytest
 from msgspec.structs import replace
 
 from hearthline import service
-from hearthline.client import storage_reveals, timing
+from hearthline.client import timing
+from hearthline.client.reveal_sender import UploadState
 from hearthline.client.storage import StorageClient
-from hearthline.client.storage_reveals import RevealUpload, UploadState
+from hearthline.client.storage_reveals import RevealUpload
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
@@ -26,7 +27,7 @@ RECEIPT = replace(REVEAL, body=Receipt("reveal", 1, REVEAL.key, "0" * 64, 0))
 
 @pytest.fixture(autouse=True)
 def short_interval(monkeypatch):
-    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 0.4)
+    monkeypatch.setattr(timing, "MIN_PROBE_INTERVAL_S", 0.4)
 
 
 async def upload_to_two_nodes(
@@ -106,7 +107,7 @@ async def test_client_repeats_an_unacknowledged_reveal_at_an_extended_send_by_ti
 
 async def test_client_leaves_a_silent_node_within_a_short_margin(monkeypatch):
     # Scaled up, so that a busy machine does not matter: two unshortened intervals take 32 s.
-    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 16)
+    monkeypatch.setattr(timing, "MIN_PROBE_INTERVAL_S", 16)
     monkeypatch.setattr(timing, "DEFAULT_PARAMETERS", Parameters(failover_ms=80_000))
     names = await upload_to_two_nodes(lambda *_: None, lambda name, *_: name == "b", 0, 20)
     assert names == ["a", "b"]
@@ -166,13 +167,13 @@ async def test_client_neither_repeats_nor_floods_an_upload_while_all_nodes_are_s
         deadline_s=600,
     )
     assert names == ["a"]
-    assert time.monotonic() - start_s > 3 * storage_reveals.MIN_PROBE_INTERVAL_S  # for 4 probes
+    assert time.monotonic() - start_s > 3 * timing.MIN_PROBE_INTERVAL_S  # for 4 probes
 
 
 async def test_slow_upload_does_not_share_its_link_with_a_second_just_before_the_deadline(
     monkeypatch,
 ):
-    monkeypatch.setattr(storage_reveals, "MIN_PROBE_INTERVAL_S", 1)
+    monkeypatch.setattr(timing, "MIN_PROBE_INTERVAL_S", 1)
     names = await upload_to_two_nodes(
         lambda name, count: UploadState(count, True, True),
         lambda name, upload_names, count: count >= 2,
@@ -182,7 +183,7 @@ async def test_slow_upload_does_not_share_its_link_with_a_second_just_before_the
 
 
 async def test_first_probe_is_postponed_if_no_other_node_could_be_reached_in_time():
-    start_s, interval_s = time.monotonic(), storage_reveals.MIN_PROBE_INTERVAL_S
+    start_s, interval_s = time.monotonic(), timing.MIN_PROBE_INTERVAL_S
     await upload_to_two_nodes(
         lambda name, count: UploadState(SIZE, True, True),
         lambda name, upload_names, count: count >= 1,

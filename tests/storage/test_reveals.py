@@ -4,7 +4,8 @@ import contextlib
 import pytest
 from msgspec.structs import replace
 
-from hearthline.client.storage_reveals import RevealUpload, UploadState
+from hearthline.client.reveal_sender import UploadState
+from hearthline.client.storage_reveals import RevealUpload
 from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase

@@ -5,7 +5,7 @@ import asyncio
 import msgspec
 import pytest
 
-from hearthline.client.storage_reveals import UploadState
+from hearthline.client.reveal_sender import UploadState
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
 from tests.support.homes import open_round, reserve_submission

@@ -21,9 +21,10 @@ from devtools.simulation import world
 from devtools.simulation.validator import ScriptedValidator
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
+from hearthline.client.reveal_sender import UploadState
 from hearthline.client.sessions import create_session
 from hearthline.client.storage import StorageClient
-from hearthline.client.storage_reveals import RevealUpload, UploadState
+from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.local.pool import LocalPool

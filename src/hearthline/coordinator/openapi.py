@@ -7,8 +7,8 @@ from typing import Annotated, Any, NamedTuple
 import msgspec
 from msgspec import Meta
 
+from hearthline.client.reveal_sender import UploadState
 from hearthline.client.storage import Digests, ItemsRequest
-from hearthline.client.storage_reveals import UploadState
 from hearthline.client.storage_transport import MESSAGE_HEADER
 from hearthline.client.timing import MAX_WAIT_MS
 from hearthline.client.uplink import MAX_PROBE_SIZE, PROBE_PATH

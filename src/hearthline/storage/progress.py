@@ -13,7 +13,7 @@ import msgspec
 from aiohttp import web
 
 from hearthline import service
-from hearthline.client.storage_reveals import REPORTS_CONTENT_TYPE, UploadReport, UploadState
+from hearthline.client.reveal_sender import REPORTS_CONTENT_TYPE, UploadReport, UploadState
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Receipt

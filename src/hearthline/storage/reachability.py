@@ -13,7 +13,7 @@ from hearthline.client.failover import (
     NodeRequest,
     cancel_task,
 )
-from hearthline.client.storage_reveals import UploadState
+from hearthline.client.reveal_sender import UploadState
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.storage.context import NodeContext

@@ -22,7 +22,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from hearthline.client.storage_reveals import UploadState
+from hearthline.client.reveal_sender import UploadState
 from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.client.timing import MAX_BACKLOG_MS
 from hearthline.pool.files import compute_blob_ref
