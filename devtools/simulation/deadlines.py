@@ -13,6 +13,7 @@ from typing import NamedTuple, get_args
 from msgspec.structs import replace
 
 from devtools.simulation import world
+from devtools.simulation.invariants import apply_checked_batch
 from devtools.simulation.storage_nodes import (
     STEP_MS,
     UPDATE_SIZE,
@@ -86,11 +87,11 @@ class WindowSimulation:
         self.machine = machine = StateMachine(world.encode_genesis(genesis), world.SECRET)
         names = list_node_names(node_count)
         storage_nodes = tuple(StorageNode(name, "") for name in names)
-        machine.apply_batch(entries.Batch(0, [entries.SetStorageNodes(storage_nodes)]))
+        apply_checked_batch(machine, entries.Batch(0, [entries.SetStorageNodes(storage_nodes)]))
         opening = machine.get_opening()
         assert opening is not None
         reservations = [world.build_reservation(machine.pool_id, opening, key) for key in keys]
-        machine.apply_batch(entries.Batch(0, [*reservations]))
+        apply_checked_batch(machine, entries.Batch(0, [*reservations]))
         self._status, self._faults, self._now_ms = machine.get_status(), faults, 0
         self._published, self._upload_ms = opening.deadlines, upload_ms
         self._max_shares, self._slow_span_ms = max_shares or {}, slow_span_ms
@@ -211,7 +212,7 @@ class WindowSimulation:
             for name in health.get_down_nodes(_PROBE_MS)
             if self._nodes[name].action in ("kill", "drop", "cut", "log_cut")
         ]
-        outcomes = machine.apply_batch(entries.Batch(self._now_ms, batch)).outcomes
+        outcomes = apply_checked_batch(machine, entries.Batch(self._now_ms, batch)).outcomes
         for (node, message, _), outcome in zip(uploads, outcomes, strict=False):
             refusal = outcome if isinstance(outcome, Refusal) else None
             message.is_acknowledged |= refusal is None

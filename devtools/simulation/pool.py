@@ -8,6 +8,7 @@ from collections.abc import Callable, Collection, Mapping
 
 from devtools.simulation import world
 from devtools.simulation.events import EventQueue
+from devtools.simulation.invariants import apply_checked_batch
 from devtools.simulation.storage import SimulatedStorage
 from devtools.simulation.timing import RoundContext, TimedValidator, Timing
 from hearthline.bench.coalition.view import Coalition, CoalitionView
@@ -252,7 +253,7 @@ class SimulatedPool:
         self.log.append(
             entries.Batch(now_ms, [item for item in batch if not self.is_entry_lost(item)])
         )
-        return self.machine.apply_batch(self.log[-1]).record
+        return apply_checked_batch(self.machine, self.log[-1]).record
 
     def _schedule_entry(self, delay_ms: float, entry: entries.Entry) -> None:
         self._context.events.schedule_call(delay_ms, functools.partial(self.propose_entry, entry))

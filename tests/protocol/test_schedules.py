@@ -13,6 +13,7 @@ from msgspec.structs import replace
 
 from devtools.simulation import world
 from devtools.simulation.checks import find_violations
+from devtools.simulation.invariants import apply_checked_batch
 from devtools.simulation.storage import build_storage_entries
 from devtools.simulation.validator import ScriptedValidators
 from hearthline.bench.coalition.strategies import HONEST, Action
@@ -181,7 +182,7 @@ class Schedule:
         return replace(entry, message=world.sign_body(self.machine.pool_id, key, body))
 
     def apply_batch(self, batch):
-        result = self.machine.apply_batch(batch)
+        result = apply_checked_batch(self.machine, batch)
         self.log.append((batch, result))
         for entry, outcome in zip(batch.entries, result.outcomes, strict=True):
             if isinstance(entry, entries.RevealEntry):

@@ -1,6 +1,7 @@
 """Simulated pools with short windows."""
 
 from devtools.simulation import world
+from devtools.simulation.invariants import apply_checked_batch
 from devtools.simulation.pool import SimulatedPool
 from hearthline.protocol.entries import Batch, HeartbeatEntry, SetStorageNodes
 from hearthline.protocol.machine import StateMachine
@@ -51,7 +52,7 @@ def open_machine(validator_count=4, batch_count=1000, **overrides):
         validator_count, fit_parameters(validator_count, **overrides), batch_count
     )
     machine = StateMachine(world.encode_genesis(genesis), SECRET)
-    machine.apply_batch(Batch(0, [SetStorageNodes(world.STORAGE_NODES)]))
+    apply_checked_batch(machine, Batch(0, [SetStorageNodes(world.STORAGE_NODES)]))
     reserve_reference_slots(machine)
     return machine
 
@@ -63,7 +64,7 @@ def reserve_reference_slots(machine):
 
 
 def apply_entry(machine, entry):
-    return machine.apply_batch(Batch(machine.time_ms, [entry])).outcomes[0]
+    return apply_checked_batch(machine, Batch(machine.time_ms, [entry])).outcomes[0]
 
 
 def advance_time(machine, end_ms, live_nodes=world.STORAGE_NODES):
@@ -72,5 +73,5 @@ def advance_time(machine, end_ms, live_nodes=world.STORAGE_NODES):
     while machine.time_ms < end_ms:
         now_ms = min(end_ms, machine.time_ms + 100)
         heartbeats = [HeartbeatEntry(node.name, now_ms) for node in live_nodes]
-        records.append(machine.apply_batch(Batch(now_ms, heartbeats)).record)
+        records.append(apply_checked_batch(machine, Batch(now_ms, heartbeats)).record)
     return [record for record in records if record]

@@ -1,6 +1,7 @@
 """A state machine with 9 storage nodes, whose heartbeats a test scripts."""
 
 from devtools.simulation import world
+from devtools.simulation.invariants import apply_checked_batch
 from hearthline.protocol.entries import Batch, HeartbeatEntry, SetStorageNodes
 from hearthline.protocol.genesis import StorageNode
 from tests.support.simulation import apply_entry, open_machine
@@ -32,7 +33,9 @@ def run_until_final(machine, build_heartbeat=HeartbeatEntry, gaps_ms=None):
     while True:
         now_ms = machine.time_ms + (gaps_ms or {}).get(machine.time_ms, TICK_MS)
         heartbeats = [build_heartbeat(name, now_ms) for name in NAMES]
-        if record := machine.apply_batch(Batch(now_ms, list(filter(None, heartbeats)))).record:
+        if record := apply_checked_batch(
+            machine, Batch(now_ms, list(filter(None, heartbeats)))
+        ).record:
             header = record.header
             assert record.body.opening.deadlines.reveal_deadline_ms == DEADLINE_MS
             assert header.deadlines.reveal_deadline_ms == DEADLINE_MS + header.extension_ms

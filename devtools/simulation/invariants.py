@@ -1,0 +1,133 @@
+"""What every batch must preserve: the ledger conserves money, and phases only advance."""
+
+from typing import NamedTuple
+
+from hearthline.protocol import entries
+from hearthline.protocol.machine import BatchResult, StateMachine
+from hearthline.protocol.pool_state import PoolState
+from hearthline.protocol.records import Phase, RoundRecord
+
+_PHASE_INDEXES = {phase: index for index, phase in enumerate(Phase)}
+
+
+class LedgerTotals(NamedTuple):
+    """The pool's amounts, or a change of them."""
+
+    spent: int = 0
+    pending: int = 0
+    deferred: int = 0
+    staked: int = 0
+
+
+class Position(NamedTuple):
+    """How far the pool has come."""
+
+    round_number: int
+    phase_index: int
+    attempt_index: int
+    final_round_number: int
+    time_ms: int
+    status_version: int
+
+
+def apply_checked_batch(machine: StateMachine, batch: entries.Batch) -> BatchResult:
+    """Apply `batch` to `machine`, and assert the invariants."""
+    pool = machine.pool
+    position, totals = _get_position(machine), _get_totals(pool)
+    deposit_count, is_prepaid = len(pool.deposit_ids), bool(pool.progress.prepaid_amounts)
+    result = machine.apply_batch(batch)
+    _check_position(position, _get_position(machine), batch, result.record)
+    change = LedgerTotals(*(b - a for a, b in zip(totals, _get_totals(pool), strict=True)))
+    deposited_amount = _sum_deposits(batch, result, pool.deposit_ids[deposit_count:])
+    expected = _compute_expected_change(result.record, deposited_amount)
+    # What a restore has lost may have been paid out: it is spent, and no forfeit returns it.
+    has_lost_payouts = is_prepaid or (pool.lost_rounds and _has_paid_settlement(batch))
+    if has_lost_payouts and change.spent > expected.spent:
+        expected = expected._replace(spent=change.spent)
+    if result.record and change.deferred < expected.deferred:  # claims have failed or expired
+        expected = expected._replace(deferred=change.deferred)
+    assert change == expected, f"the ledger changed by {change}, expected {expected}"
+    if result.record:  # only finality changes accounts, and counting them takes linear time
+        _check_accounts(pool)
+    return result
+
+
+def _get_position(machine: StateMachine) -> Position:
+    status, committees = machine.get_status(), machine.committees
+    return Position(
+        status.round_number,
+        _PHASE_INDEXES[status.phase],
+        committees.attempt_index if committees else 0,
+        machine.pool.final_round_number,
+        status.now_ms,
+        status.version,
+    )
+
+
+def _check_position(
+    before: Position, after: Position, batch: entries.Batch, record: RoundRecord | None
+) -> None:
+    change = f"from {before} to {after}"
+    assert after.time_ms >= before.time_ms, f"time_ms decreased {change}"
+    assert after.status_version >= before.status_version, f"status_version decreased {change}"
+    final_round_number = record.header.round_number if record else before.final_round_number
+    assert after.final_round_number == final_round_number, f"no record explains the step {change}"
+    if any(isinstance(entry, entries.SkipRounds) for entry in batch.entries):
+        return  # a restore discards the open round
+    if after.round_number != before.round_number:
+        was_final = before.phase_index == _PHASE_INDEXES[Phase.FINAL]
+        is_later = after.round_number > before.round_number
+        assert was_final and is_later, f"round_number changed out of order {change}"
+        return
+    min_index = before.phase_index
+    if after.attempt_index > before.attempt_index:  # a new attempt scores the same reveals again
+        min_index = min(min_index, _PHASE_INDEXES[Phase.SCORE])
+    assert after.phase_index >= min_index, f"the phase went back {change}"
+
+
+def _get_totals(pool: PoolState) -> LedgerTotals:
+    staked_amount = sum((stake.unconfirmed or stake).amount for stake in pool.stakes.values())
+    vesting = pool.vesting
+    return LedgerTotals(
+        pool.progress.spent_amount, vesting.pending_amount, vesting.deferred_amount, staked_amount
+    )
+
+
+def _has_paid_settlement(batch: entries.Batch) -> bool:
+    return any(isinstance(i, entries.RecordSettlement) and i.is_paid for i in batch.entries)
+
+
+def _sum_deposits(batch: entries.Batch, result: BatchResult, deposit_ids: list[str]) -> int:
+    """Return the amount of the first accepted entry of each of `deposit_ids`."""
+    amounts: dict[str, int] = {}
+    for entry, outcome in zip(batch.entries, result.outcomes, strict=True) if deposit_ids else ():
+        if isinstance(entry, entries.RegisterValidator) and outcome is None:
+            amounts.setdefault(entry.deposit_id, entry.amount)
+    return sum(amounts[deposit_id] for deposit_id in deposit_ids)
+
+
+def _compute_expected_change(record: RoundRecord | None, deposited_amount: int) -> LedgerTotals:
+    """Add up the record's items, and not the totals of its header, which `verify` checks."""
+    if record is None:
+        return LedgerTotals(staked=deposited_amount)
+    body = record.body
+    earned_amount = sum(update.reward for update in body.updates)
+    earned_amount += sum(item.refunded + item.released - item.forfeited for item in body.transfers)
+    deferred_amount = sum(update.deferred_reward for update in body.updates)
+    return LedgerTotals(
+        spent=earned_amount + sum(result.reward for result in body.validators),
+        pending=earned_amount - sum(transfer.vested for transfer in body.transfers),
+        deferred=deferred_amount - sum(transfer.released for transfer in body.transfers),
+        staked=deposited_amount - sum(result.slashed for result in body.validators),
+    )
+
+
+def _check_accounts(pool: PoolState) -> None:
+    vesting = pool.vesting
+    for name, accounts, total in (
+        ("pending_amount", vesting.accounts, vesting.pending_amount),
+        ("deferred_amount", vesting.claims, vesting.deferred_amount),
+    ):
+        amounts = [account.amount for account in accounts.values()]
+        assert min(amounts, default=0) >= 0, f"an account of {name} has {min(amounts)}"
+        assert sum(amounts) == total, f"{name} is {total}, but its accounts have {sum(amounts)}"
