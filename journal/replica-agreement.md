@@ -25,3 +25,6 @@ version would break `curl`. Coordinators refuse aiohttp's default `User-Agent`, 
 | Refusing the opening ends a worker. | It logged the message and retried. | Status long polls are refused too. |
 | Refusing can start at once. | With a round still open, a worker dropped its trained update. | `unavailable` until the pool is upgraded. |
 | Some refusal ends a running validator. | It catches them all, and logs the message every second. | None. It exits with the message at its next start. |
+
+Version 5 keeps only the last rule, which protects a trained update while the operator can still return to 0.1.0. The refusal after the upgrade, and
+a flag on nine endpoints that exempted them, served only programs of 0.1.0, and refused every other aiohttp client without the header. They were last in 53f9c8e.

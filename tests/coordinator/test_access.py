@@ -83,19 +83,16 @@ async def test_draw_gives_scarce_slots_to_some_keys_and_refuses_the_others(clust
             assert (await cluster.client.submit_commit(commit)).body.worker == commit.key
 
 
-@pytest.mark.parametrize(
-    ("headers", "expected_code"),
-    [({}, "malformed"), ({"Hearthline-Protocol": "2"}, "upgrade_required")],
-    ids=["release-0.1.0", "later-version"],
-)
-async def test_client_of_another_version_gets_a_final_refusal(cluster, headers, expected_code):
+@pytest.mark.parametrize("version", ["2", "6"])
+async def test_client_of_another_version_gets_a_final_refusal(cluster, version):
     url = f"{cluster.urls['coordinator-0']}/v1/pool"
-    async with cluster.session.get(url, headers=headers) as response:
+    async with cluster.session.get(url, headers={"Hearthline-Protocol": version}) as response:
         refusal = await response.json()
-    assert refusal["code"] == expected_code
+    assert refusal["code"] == "upgrade_required"
     assert "upgrade Hearthline" in refusal["message"]
-    async with cluster.session.get(url, headers={"User-Agent": "curl/8"}) as response:
-        assert (await response.json())["genesis"]["pool_key"] == cluster.pool.genesis.pool_key
+    for headers in ({}, {"User-Agent": "curl/8"}):
+        async with cluster.session.get(url, headers=headers) as response:
+            assert (await response.json())["genesis"]["pool_key"] == cluster.pool.genesis.pool_key
 
 
 async def test_old_client_keeps_retrying_until_the_pool_is_upgraded(tmp_path):

@@ -42,7 +42,6 @@ class Endpoint:
     max_size: int = 4096  # of the request body
     caller: Caller = "public"  # selects the required token, or else the admission queue
     is_immutable: bool = False  # a successful response never changes
-    is_version_1: bool = False  # clients of protocol version 1 can use it
     needs_verified_replica: bool = True  # if False, it also answers before the log is reachable
 
     @cached_property
@@ -110,21 +109,16 @@ class Endpoint:
         return {name: context[name] for name in context if name in self.argument_types}
 
     def _check_protocol_version(self, request: web.Request, pool_version: int) -> None:
-        """Refuse a client that would misread the response, and then retry forever.
-
-        Release 0.1.0 sends no version, only aiohttp's User-Agent, and knows no `upgrade_required`.
-        """
-        version, code = request.headers.get(PROTOCOL_HEADER), ErrorCode.UPGRADE_REQUIRED
-        is_compatible = self.is_version_1 and "wait_ms" not in request.query  # workers long-poll
-        if version is None and not is_compatible and not self.is_internal:
-            version = "1" if " aiohttp/" in request.headers.get("User-Agent", "") else None
-            code = ErrorCode.MALFORMED
-        if version == str(pool_version) and pool_version < PROTOCOL_VERSION:
-            # The operator may still return to the client's release.
+        """Refuse a client of another version, which would misread the response."""
+        version = request.headers.get(PROTOCOL_HEADER)
+        # The operator may still return to the client's release. Version 1 sends no header.
+        is_unversioned = version is None and " aiohttp/" in request.headers.get("User-Agent", "")
+        client_version = "1" if is_unversioned and not self.is_internal else version
+        if client_version == str(pool_version) and pool_version < PROTOCOL_VERSION:
             raise RefusedError(ErrorCode.UNAVAILABLE, "the operator is upgrading this pool")
         if version not in (None, str(PROTOCOL_VERSION)):
             raise RefusedError(
-                code,
+                ErrorCode.UPGRADE_REQUIRED,
                 f"this pool uses protocol version {PROTOCOL_VERSION}: upgrade Hearthline and "
                 f"restart this program. Other clients send `{PROTOCOL_HEADER}: {PROTOCOL_VERSION}`",
             )

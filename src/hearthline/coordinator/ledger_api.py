@@ -69,7 +69,7 @@ class _SettlementQuery(msgspec.Struct):
             )
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/accounts/{key}", Account, is_version_1=True)
+@ENDPOINTS.add_endpoint("GET", "/v1/accounts/{key}", Account)
 async def get_account(coordinator: Coordinator, parameters: _AccountQuery) -> Account:
     """Get a key's amounts, stake, payout address and latest ledger entries."""
     account = await coordinator.submissions.read_account(parameters.key)
@@ -102,7 +102,7 @@ async def list_keys(coordinator: Coordinator, parameters: _KeysQuery) -> list[Pu
     )
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/balances", list[Balance], is_version_1=True)
+@ENDPOINTS.add_endpoint("GET", "/v1/balances", list[Balance])
 async def list_balances(coordinator: Coordinator, parameters: _BalancesQuery) -> list[Balance]:
     """List the amounts of the rewarded keys that sort after `after`."""
     await coordinator.reader.wait_for_barrier()
@@ -112,7 +112,7 @@ async def list_balances(coordinator: Coordinator, parameters: _BalancesQuery) ->
     )
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/stakes", dict[PublicKey, Stake], is_version_1=True)
+@ENDPOINTS.add_endpoint("GET", "/v1/stakes", dict[PublicKey, Stake])
 async def get_stakes(coordinator: Coordinator) -> dict[PublicKey, Stake]:
     """Get every validator's stake."""
     await coordinator.reader.wait_for_barrier()
@@ -152,7 +152,7 @@ async def get_recorded_settlement(
     return database.stream_chunks(chunks)
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/settlement", Settlement, is_version_1=True)
+@ENDPOINTS.add_endpoint("GET", "/v1/settlement", Settlement)
 async def get_settlement(
     coordinator: Coordinator, parameters: _SettlementQuery
 ) -> AsyncIterator[bytes]:

@@ -109,7 +109,7 @@ async def get_pool(coordinator: Coordinator, parameters: _PoolQuery) -> dict[str
     return msgspec.structs.asdict(info) | {"genesis": Raw(pool.genesis_json)}
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/status", Status, is_version_1=True)
+@ENDPOINTS.add_endpoint("GET", "/v1/status", Status)
 async def get_status(
     coordinator: Coordinator, parameters: _StatusQuery, is_streamed: bool
 ) -> Status:
@@ -201,7 +201,7 @@ async def get_job(coordinator: Coordinator, parameters: _JobQuery) -> Job:
     return jobs[number - 1]
 
 
-@ENDPOINTS.add_endpoint("GET", "/v1/segments", tuple[DataSegment, ...], is_version_1=True)
+@ENDPOINTS.add_endpoint("GET", "/v1/segments", tuple[DataSegment, ...])
 async def get_segments(coordinator: Coordinator) -> tuple[DataSegment, ...]:
     """Get the data segments with which the next round will open."""
     await coordinator.reader.wait_for_barrier()

@@ -127,12 +127,7 @@ async def get_challenge(coordinator: Coordinator, parameters: RoundQuery) -> obj
 
 
 @ENDPOINTS.add_endpoint(
-    "GET",
-    _ROUND + "/batches/{purpose}",
-    HeldOutBatch,
-    caller="validator",
-    is_immutable=True,
-    is_version_1=True,
+    "GET", _ROUND + "/batches/{purpose}", HeldOutBatch, caller="validator", is_immutable=True
 )
 async def get_batch(coordinator: Coordinator, parameters: _BatchQuery) -> Raw:
     """Get a disclosed held-out batch with its Merkle proof."""

@@ -62,7 +62,7 @@ async def submit_reports(coordinator: Coordinator, message: Reports) -> Accepted
     return Accepted()
 
 
-@ENDPOINTS.add_endpoint("POST", "/v1/payout-addresses", Accepted, is_version_1=True)
+@ENDPOINTS.add_endpoint("POST", "/v1/payout-addresses", Accepted)
 async def submit_payout_address(
     coordinator: Coordinator, message: Signed[PayoutAddress]
 ) -> Accepted:
@@ -71,7 +71,7 @@ async def submit_payout_address(
     return Accepted()
 
 
-@ENDPOINTS.add_endpoint("POST", "/v1/leave-requests", Accepted, is_version_1=True)
+@ENDPOINTS.add_endpoint("POST", "/v1/leave-requests", Accepted)
 async def submit_leave(coordinator: Coordinator, message: Signed[LeaveRequest]) -> Accepted:
     """Retire a validator after the latest round."""
     await coordinator.submissions.submit_leave(message)
