@@ -194,6 +194,8 @@ class PoolConfig(_Section, frozen=True):
     tls: TlsConfig | None = None
     etcd: EtcdConfig = msgspec.field(default_factory=EtcdConfig)
     parameters: Parameters = msgspec.field(default_factory=Parameters)
+    # Saves the certificates. It is off because tokens and added held-out data would travel in clear
+    # text. Turn it on only if nobody else can read the network (journal/review.md).
     allow_cleartext: Annotated[
         bool, Meta(description="Allow http URLs beyond loopback; only for a trusted network.")
     ] = False

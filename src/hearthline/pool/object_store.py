@@ -17,6 +17,8 @@ class ObjectStoreConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     region: Annotated[str, Meta(description="Region of the bucket.", pattern=r"^\S*\Z")] = (
         "us-east-1"
     )
+    # Saves storing an access key. It is off because the request for the role times out slowly on
+    # other machines. Turn it on if the storage nodes have a cloud role (journal/object-store.md).
     use_instance_role: Annotated[
         bool,
         Meta(description="Use the machine's cloud role instead of AWS_ACCESS_KEY_ID."),

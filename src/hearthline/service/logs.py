@@ -5,7 +5,9 @@ import logging
 import os
 from datetime import UTC, datetime
 
-TIMINGS_VARIABLE = "HEARTHLINE_LOG_TIMINGS"  # off by default: it adds a line for every task
+# Shows in which stage a task spent its time. It is off because it logs a line for every task. Set
+# it to find what delays a round, as `hearthline bench` does (journal/scoring-tail.md).
+TIMINGS_VARIABLE = "HEARTHLINE_LOG_TIMINGS"
 TIMINGS_LOGGER = "hearthline.timings"
 
 _STANDARD_ATTRIBUTES = {*vars(logging.makeLogRecord({})), "message", "asctime"}
