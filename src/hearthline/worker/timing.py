@@ -11,12 +11,10 @@ _MIN_FILE_TIME_RATIO = 1.0
 _SAFETY_FACTOR = 1.2  # a late commit loses the whole round
 
 
-def compute_commit_margin_s(
-    commit_window_ms: int, failover_ms: int = DEFAULT_PARAMETERS.failover_ms
-) -> float:
-    """Return the time reserved for the commit: `failover_ms` or more, up to a quarter window."""
+def compute_commit_margin_s(commit_window_ms: int) -> float:
+    """Return the time reserved to commit: a default `failover_ms` or more, up to 1/4 window."""
     window_s = commit_window_ms / 1000
-    return min(window_s / 4, max(failover_ms / 1000, 2 + window_s / 50))
+    return min(window_s / 4, max(DEFAULT_PARAMETERS.failover_ms / 1000, 2 + window_s / 50))
 
 
 class StepTimer:

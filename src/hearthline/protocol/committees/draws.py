@@ -44,9 +44,9 @@ class BalancedDraw:
         self._remaining: list[int] = []
         self._validator_count = validator_count
 
-    def iterate_distinct(self, excluded: Iterable[int] = ()) -> Iterator[int]:
-        """Yield each validator outside `excluded` once. Skipped ones are left for the next task."""
-        drawn = set(excluded)
+    def iterate_distinct(self) -> Iterator[int]:
+        """Yield each validator once. Skipped ones are left for the next task."""
+        drawn: set[int] = set()
         while len(drawn) < self._validator_count:
             validator = next((item for item in self._remaining if item not in drawn), None)
             if validator is None:
