@@ -12,10 +12,9 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.entries import SkipRounds
 from hearthline.protocol.errors import HearthlineError
 from tests.support.corpus import CHAT_TEMPLATE
-from tests.support.jobs import create_other_model, read_markers, write_chats
+from tests.support.jobs import create_other_model, read_markers, restore_lost_pool, write_chats
 from tests.support.operations import (
     call_pool,
-    destroy_log_archive,
     invoke_command,
     invoke_json,
     run_round,
@@ -209,14 +208,7 @@ def test_backup_from_before_a_job_reuses_no_batch_of_it(nodes, model_path, tmp_p
     lost_job = list_jobs(pool)[1][0]
     invoke_json("pool", "backup", pool.path, tmp_path / "later-backup")
     number = run_round(pool).header.round_number
-    nodes.close()
-    shutil.rmtree(pool.get_node_directory("coordinator-0"))
-    destroy_log_archive(pool)
-    options = ("--keep-held-out", f"--last-opened-round={number}")
-    invoke_json("pool", "restore", pool.path, backup_path, *options)
-    with LocalPool(pool := PoolDirectory(pool.path)) as new_nodes:
-        new_nodes.start_servers()
-        wait_for_storage(pool)
+    with restore_lost_pool(nodes, backup_path, number) as pool:
         assert not invoke_json("pool", "add-data", pool.path)["segments"]
         ((_, progress),) = list_jobs(pool)
         assert progress.data[0].is_withdrawn == is_shared

@@ -1,13 +1,9 @@
 """Text that two jobs share is never held out once it is public, also after a restore."""
 
-import shutil
-
 import pytest
 
-from hearthline.local.pool import LocalPool
 from hearthline.operations import add_data as add_data_module
 from hearthline.operations import start_job as start_job_module
-from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.segments import (
     SegmentRecord,
     adopt_logged_segments,
@@ -18,8 +14,8 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, DataSegment
 from tests.operations.test_jobs import list_jobs, model_path, nodes, start_job, use_batches
 from tests.support.corpus import generate_texts, write_json_lines
-from tests.support.jobs import read_markers, write_chats
-from tests.support.operations import destroy_log_archive, invoke_json, run_round, wait_for_storage
+from tests.support.jobs import read_markers, restore_lost_pool, write_chats
+from tests.support.operations import invoke_json, run_round
 
 __all__ = ["model_path", "nodes"]
 
@@ -37,14 +33,7 @@ def test_backup_from_before_a_job_reuses_no_text_that_it_disclosed(
     number = run_round(pool).header.round_number
     job, progress = list_jobs(pool)[1]
     disclosed = read_markers(pool, job, progress.data[-1], end_batch=1)[1]
-    nodes.close()
-    shutil.rmtree(pool.get_node_directory("coordinator-0"))
-    destroy_log_archive(pool)
-    options = ("--keep-held-out", f"--last-opened-round={number}")
-    invoke_json("pool", "restore", pool.path, backup_path, *options)
-    with LocalPool(pool := PoolDirectory(pool.path)) as new_nodes:
-        new_nodes.start_servers()
-        wait_for_storage(pool)
+    with restore_lost_pool(nodes, backup_path, number) as pool:
         paths = (path, write_chats(tmp_path / "new.jsonl", 3))
         invoke_json("pool", "add-data", pool.path, *paths, "--never-added")
         ((job, progress),) = list_jobs(pool)

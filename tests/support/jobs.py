@@ -1,6 +1,8 @@
 """A second base model, whose tokenizer and chat template differ from the tiny preset's."""
 
+import contextlib
 import re
+import shutil
 
 import numpy as np
 import torch
@@ -8,10 +10,13 @@ from tokenizers import ByteLevelBPETokenizer
 from transformers import AutoTokenizer, LlamaConfig, LlamaForCausalLM, PreTrainedTokenizerFast
 
 from hearthline.client.assets import link_base_directory
+from hearthline.local.pool import LocalPool
+from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.held_out import read_held_out_tokens
 from hearthline.pool.training_set import map_training_tokens
 from hearthline.protocol.tokens import split_tokens
 from tests.support.corpus import build_chat, generate_texts, write_json_lines
+from tests.support.operations import destroy_log_archive, invoke_json, wait_for_storage
 
 _TEMPLATE = "{% for item in messages %}## {{ item.role }}:\n{{ item.content }}</s>\n{% endfor %}"
 
@@ -56,3 +61,18 @@ def read_markers(pool, job, segment, first_batch=0, end_batch=None):
 
     held_out = set().union(*map(find_markers, batches[first_batch:end_batch]))
     return find_markers(map_training_tokens(directory, segment, spec.sequence_length)), held_out
+
+
+@contextlib.contextmanager
+def restore_lost_pool(nodes, backup_path, last_opened_round):
+    """Destroy the coordinator and the log archive, restore the backup, and yield the new pool."""
+    pool = nodes.pool
+    nodes.close()
+    shutil.rmtree(pool.get_node_directory("coordinator-0"))
+    destroy_log_archive(pool)
+    options = ("--keep-held-out", f"--last-opened-round={last_opened_round}")
+    invoke_json("pool", "restore", pool.path, backup_path, *options)
+    with LocalPool(pool := PoolDirectory(pool.path)) as new_nodes:
+        new_nodes.start_servers()
+        wait_for_storage(pool)
+        yield pool
