@@ -23,6 +23,7 @@ from hearthline.coordinator.formats import Checkpoint
 from hearthline.coordinator.round_tables import ArchivedRound
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import decode_state
+from tests.support.liveness import wait_until
 from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
 
 REFRESH_SCRIPT = """async () => {
@@ -39,6 +40,18 @@ def simulate_last_round(options):
     shares = {"colluding_share": 0.15, "paused_share": 0.05}
     start_hostile_round(pool, "lie_always", worker_count=options.workers, **shares)
     return pool.run_until_final()
+
+
+def read_checkpoint(connection):
+    (data,) = connection.execute("SELECT checkpoint FROM pool").fetchone()
+    return data and msgspec.msgpack.decode(data, type=Checkpoint)
+
+
+def has_final_round(path):
+    """A coordinator publishes a round before it writes the round's checkpoint."""
+    with contextlib.closing(sqlite3.connect(path)) as connection:
+        checkpoint = read_checkpoint(connection)
+    return checkpoint and checkpoint.final_round_number
 
 
 def write_history(path, record, history_key_count):
@@ -62,8 +75,7 @@ def write_history(path, record, history_key_count):
         )
         # The worst case for a key's page: every reward up to the oldest has to be attributed.
         connection.execute("UPDATE accounts SET awarded = awarded + 9 * ?", (number - 1,))
-        (data,) = connection.execute("SELECT checkpoint FROM pool").fetchone()
-        checkpoint = msgspec.msgpack.decode(data, type=Checkpoint)
+        checkpoint = read_checkpoint(connection)
         state = decode_state(checkpoint.machine_state)
         state.final_round_number, state.next_round_number = number, number + 1
         checkpoint = msgspec.structs.replace(
@@ -115,11 +127,11 @@ async def main():
     with tempfile.TemporaryDirectory() as directory:
         pool, name = create_synthetic_pool(Path(directory, "pool")), "coordinator-0"
         async with start_cluster(pool) as cluster:
-            await cluster.run_round(1)  # which writes a checkpoint
+            path = pool.get_node_directory(name) / DATABASE_FILE_NAME
+            await cluster.run_round(1)
+            await asyncio.to_thread(wait_until, lambda: has_final_round(path))
             cluster.processes.kill_node(name)
-            write_history(
-                pool.get_node_directory(name) / DATABASE_FILE_NAME, record, options.history_keys
-            )
+            write_history(path, record, options.history_keys)
             cluster.processes.restart_node(name)
             await cluster.wait_for_health(name)
             await time_pages(cluster.urls[name], record, options.screenshot_directory)
