@@ -3,11 +3,18 @@
 The true effect is the loss drop on unused text, at the size at which the update is merged.
 """
 
+from functools import partial
+
 import numpy as np
 
-from benchmarks.scoring_setup import build_parser, start_study
+from benchmarks.scoring_setup import (
+    build_parser,
+    build_recording_settings,
+    run_sampled_rounds,
+    start_study,
+)
 from devtools.study.rounds import StudyRound
-from devtools.study.settings import Cohort, StudySettings, build_honest_cohorts, merge_by_mean
+from devtools.study.settings import Cohort, build_honest_cohorts
 from hearthline.model.adapter import dequantize_update
 from hearthline.model.scorer import compute_gain_gradient
 
@@ -39,17 +46,10 @@ def estimate_gains(pool, state, updates, batch_counts):
             yield f"{count} training batches", gains
 
 
-def measure_round(pool, state, arguments):
+def measure_round(pool, arguments, state):
     """Print the round's correlations, and return the next state."""
-    network, accepted = pool.network, []
-
-    def record_updates(updates):
-        accepted[:] = updates
-        return merge_by_mean(updates)
-
-    settings = StudySettings(
-        merge_updates=record_updates, checks_honest_rows=False, process_count=arguments.processes
-    )
+    network = pool.network
+    accepted, settings = build_recording_settings(arguments)
     cohorts = [
         *build_honest_cohorts(arguments.keys),
         Cohort("slow", arguments.partial_keys, is_vetted=True),
@@ -88,13 +88,8 @@ def main():
     parser.add_argument("--training-batches", type=int, nargs="*", help="per compared gradient")
     arguments = parser.parse_args()
     pool, state = start_study(arguments)
-    settings = StudySettings(checks_honest_rows=False, process_count=arguments.processes)
-    while state.round_number <= max(arguments.rounds):
-        if state.round_number in arguments.rounds:
-            state = measure_round(pool, state, arguments)
-        else:
-            cohorts = build_honest_cohorts(UNMEASURED_KEY_COUNT)
-            state, _ = StudyRound(pool, state, settings).run_cohorts(cohorts)
+    measure = partial(measure_round, pool, arguments)
+    run_sampled_rounds(pool, state, arguments, measure, UNMEASURED_KEY_COUNT)
 
 
 if __name__ == "__main__":

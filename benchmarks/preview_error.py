@@ -5,14 +5,20 @@ at least 1 MiB: pass `--model stand-in`, or a larger rank in `--options`.
 """
 
 import dataclasses
+from functools import partial
 
 import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.credit_study import compute_spearman
-from benchmarks.scoring_setup import build_parser, start_study
+from benchmarks.scoring_setup import (
+    build_parser,
+    build_recording_settings,
+    run_sampled_rounds,
+    start_study,
+)
 from devtools.study.rounds import StudyRound
-from devtools.study.settings import StudySettings, build_honest_cohorts, merge_by_mean
+from devtools.study.settings import build_honest_cohorts
 from hearthline.protocol.arithmetic.preview_codec import (
     compute_product,
     decode_preview,
@@ -34,20 +40,9 @@ def estimate_products(seed, preview_format, updates, gradient):
     return [compute_product(decode_preview(preview_format, count, x)[0], gradient) for x in files]
 
 
-def measure_round(pool, state, arguments):
+def measure_round(pool, arguments, state):
     """Print the round's errors and correlations, and return the next state."""
-    accepted = []
-
-    def record_updates(updates):
-        accepted[:] = updates
-        return merge_by_mean(updates)
-
-    settings = StudySettings(
-        merge_updates=record_updates,
-        checks_honest_rows=False,
-        measures_test_gain=True,
-        process_count=arguments.processes,
-    )
+    accepted, settings = build_recording_settings(arguments, measures_test_gain=True)
     round_ = StudyRound(pool, state, settings)
     next_state, _ = round_.run_cohorts(build_honest_cohorts(arguments.keys))
     updates, gradient = [values for values, _ in accepted], -round_.gradient
@@ -78,15 +73,10 @@ def main():
     parser.add_argument("--seed-count", type=int, default=20, help="of previews per update")
     arguments = parser.parse_args()
     pool, state = start_study(arguments)
-    settings = StudySettings(checks_honest_rows=False, process_count=arguments.processes)
     scoring = replace(pool.parameters.scoring, gradient_batch_count=2)
     fast_pool = dataclasses.replace(pool, parameters=replace(pool.parameters, scoring=scoring))
-    while state.round_number <= max(arguments.rounds):
-        if state.round_number in arguments.rounds:
-            state = measure_round(pool, state, arguments)
-        else:
-            cohorts = build_honest_cohorts(UNMEASURED_KEY_COUNT)
-            state, _ = StudyRound(fast_pool, state, settings).run_cohorts(cohorts)
+    measure = partial(measure_round, pool, arguments)
+    run_sampled_rounds(fast_pool, state, arguments, measure, UNMEASURED_KEY_COUNT)
 
 
 if __name__ == "__main__":

@@ -8,8 +8,8 @@ import msgspec
 from msgspec.structs import replace
 
 from devtools.study.pool import create_study
-from devtools.study.rounds import run_rounds
-from devtools.study.settings import StudySettings, build_honest_cohorts
+from devtools.study.rounds import StudyRound, run_rounds
+from devtools.study.settings import StudySettings, build_honest_cohorts, merge_by_mean
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.presets import get_default_options
 from hearthline.operations.base_model import count_parameters, locate_model
@@ -61,3 +61,33 @@ def start_study(arguments):
     for next_state, _ in rounds:
         state = next_state
     return pool, state
+
+
+def run_sampled_rounds(pool, state, arguments, measure_round, key_count):
+    """Call `measure_round`, which returns the next state, in each of `arguments.rounds`.
+
+    The rounds between them train `pool` with `key_count` honest keys.
+    """
+    settings = StudySettings(checks_honest_rows=False, process_count=arguments.processes)
+    while state.round_number <= max(arguments.rounds):
+        if state.round_number in arguments.rounds:
+            state = measure_round(state)
+        else:
+            cohorts = build_honest_cohorts(key_count)
+            state, _ = StudyRound(pool, state, settings).run_cohorts(cohorts)
+
+
+def build_recording_settings(arguments, **overrides):
+    """Return a list, and the settings of a round that appends its merged updates to that list."""
+    merged = []
+
+    def record_updates(updates):
+        merged[:] = updates
+        return merge_by_mean(updates)
+
+    return merged, StudySettings(
+        merge_updates=record_updates,
+        checks_honest_rows=False,
+        process_count=arguments.processes,
+        **overrides,
+    )
