@@ -24,10 +24,10 @@ class Position(NamedTuple):
 
     round_number: int
     phase_index: int
-    attempt_index: int
+    discarded_attempt_count: int
     final_round_number: int
     time_ms: int
-    status_version: int
+    version: int  # of the status
 
 
 def apply_checked_batch(machine: StateMachine, batch: entries.Batch) -> BatchResult:
@@ -40,9 +40,8 @@ def apply_checked_batch(machine: StateMachine, batch: entries.Batch) -> BatchRes
     change = LedgerTotals(*(b - a for a, b in zip(totals, _get_totals(pool), strict=True)))
     deposited_amount = _sum_deposits(batch, result, pool.deposit_ids[deposit_count:])
     expected = _compute_expected_change(result.record, deposited_amount)
-    # What a restore has lost may have been paid out: it is spent, and no forfeit returns it.
-    has_lost_payouts = is_prepaid or (pool.lost_rounds and _has_paid_settlement(batch))
-    if has_lost_payouts and change.spent > expected.spent:
+    # Payouts that a restore has lost stay spent despite a forfeit. Version 1 counted no spending.
+    if change.spent > expected.spent and (is_prepaid or _imports_spending(pool, batch)):
         expected = expected._replace(spent=change.spent)
     if result.record and change.deferred < expected.deferred:  # claims have failed or expired
         expected = expected._replace(deferred=change.deferred)
@@ -53,36 +52,36 @@ def apply_checked_batch(machine: StateMachine, batch: entries.Batch) -> BatchRes
 
 
 def _get_position(machine: StateMachine) -> Position:
-    status, committees = machine.get_status(), machine.committees
+    """Avoid `get_status`, which would take longer than an empty batch."""
+    pool, opening, committees = machine.pool, machine.get_opening(), machine.committees
     return Position(
-        status.round_number,
-        _PHASE_INDEXES[status.phase],
-        committees.attempt_index if committees else 0,
-        machine.pool.final_round_number,
-        status.now_ms,
-        status.version,
+        opening.round_number if opening else pool.final_round_number,
+        _PHASE_INDEXES[machine.phase],
+        committees.attempt_index + (committees.attempt is None) if committees else 0,
+        pool.final_round_number,
+        pool.time_ms,
+        pool.status_version,
     )
 
 
 def _check_position(
     before: Position, after: Position, batch: entries.Batch, record: RoundRecord | None
 ) -> None:
-    change = f"from {before} to {after}"
-    assert after.time_ms >= before.time_ms, f"time_ms decreased {change}"
-    assert after.status_version >= before.status_version, f"status_version decreased {change}"
+    assert after.time_ms >= before.time_ms, f"time_ms decreased: {before}, {after}"
+    assert after.version >= before.version, f"the status version decreased: {before}, {after}"
     final_round_number = record.header.round_number if record else before.final_round_number
-    assert after.final_round_number == final_round_number, f"no record explains the step {change}"
+    assert after.final_round_number == final_round_number, f"no record explains: {before}, {after}"
     if any(isinstance(entry, entries.SkipRounds) for entry in batch.entries):
         return  # a restore discards the open round
     if after.round_number != before.round_number:
         was_final = before.phase_index == _PHASE_INDEXES[Phase.FINAL]
         is_later = after.round_number > before.round_number
-        assert was_final and is_later, f"round_number changed out of order {change}"
+        assert was_final and is_later, f"round_number changed out of order: {before}, {after}"
         return
     min_index = before.phase_index
-    if after.attempt_index > before.attempt_index:  # a new attempt scores the same reveals again
+    if after.discarded_attempt_count > before.discarded_attempt_count:  # the next one scores again
         min_index = min(min_index, _PHASE_INDEXES[Phase.SCORE])
-    assert after.phase_index >= min_index, f"the phase went back {change}"
+    assert after.phase_index >= min_index, f"the phase went back: {before}, {after}"
 
 
 def _get_totals(pool: PoolState) -> LedgerTotals:
@@ -93,8 +92,12 @@ def _get_totals(pool: PoolState) -> LedgerTotals:
     )
 
 
-def _has_paid_settlement(batch: entries.Batch) -> bool:
-    return any(isinstance(i, entries.RecordSettlement) and i.is_paid for i in batch.entries)
+def _imports_spending(pool: PoolState, batch: entries.Batch) -> bool:
+    return any(
+        isinstance(entry, entries.UpgradeProtocol)
+        or (isinstance(entry, entries.RecordSettlement) and entry.is_paid and pool.lost_rounds)
+        for entry in batch.entries
+    )
 
 
 def _sum_deposits(batch: entries.Batch, result: BatchResult, deposit_ids: list[str]) -> int:

@@ -52,6 +52,10 @@ def reduce_stake(machine):
     machine.pool.stakes[key] = replace(stake, amount=stake.amount - 1)
 
 
+def skip_round_number(machine):
+    machine._round.opening = replace(machine.get_opening(), round_number=3)
+
+
 def drop_account(machine):
     machine.pool.vesting.accounts.popitem()
 
@@ -99,9 +103,9 @@ def test_accounts_that_differ_from_their_total_fail(pool, corrupt_state, message
     ("corrupt_state", "message"),
     [
         (build_increment("pool.time_ms", -(10**6)), "time_ms decreased"),
-        (build_increment("pool.status_version", -10), "status_version decreased"),
+        (build_increment("pool.status_version", -10), "the status version decreased"),
         (build_increment("pool.final_round_number", 1), "no record explains"),
-        (build_increment("_round.number", 1), "round_number changed out of order"),
+        (skip_round_number, "round_number changed out of order"),
         (lambda machine: setattr(machine, "_round", None), "round_number changed out of order"),
     ],
 )

@@ -99,6 +99,11 @@ class StateMachine:
         return self._round.committees if self._round else None
 
     @property
+    def phase(self) -> Phase:
+        """The value of `Status.phase`."""
+        return self._round.phase if self._round else Phase.FINAL
+
+    @property
     def overdue_ms(self) -> int | None:
         """`Round.overdue_ms` of the open round."""
         return self._round.overdue_ms if self._round else None
