@@ -3,6 +3,7 @@
 Three scripted storage nodes send their heartbeats. Run: python -m benchmarks.idle_log
 """
 
+import argparse
 import asyncio
 import tempfile
 from pathlib import Path
@@ -46,5 +47,6 @@ async def measure_idle_pool(directory):
 
 
 if __name__ == "__main__":
+    argparse.ArgumentParser(description=__doc__).parse_args()
     with tempfile.TemporaryDirectory() as path:
         asyncio.run(measure_idle_pool(Path(path)))

@@ -1,5 +1,6 @@
 """Two generated chat tasks with exact answers. A model wrote their phrases and labels."""
 
+import argparse
 import json
 import random
 from pathlib import Path
@@ -91,7 +92,9 @@ def generate_chats(task, count, seed):
     ]
 
 
-if __name__ == "__main__":  # writes the tutorial's files
+if __name__ == "__main__":
+    description = "Write the tutorial's chats.jsonl and test.jsonl to the working directory."
+    argparse.ArgumentParser(description=description).parse_args()
     lines = [json.dumps({"messages": chat}) + "\n" for chat in generate_chats("tickets", 4050, 0)]
     Path("chats.jsonl").write_text("".join(lines[50:]))
     Path("test.jsonl").write_text("".join(lines[:50]))

@@ -4,6 +4,7 @@ A false update earns the highest award, and passes an audit only if all of its a
 Run `python -m devtools.vesting_study` for a pool of 20,000 keys and 400 validators.
 """
 
+import argparse
 import random
 import statistics
 from collections import Counter
@@ -128,6 +129,7 @@ CHEATING_STRATEGIES = [
 
 def main() -> None:
     """Print each strategy's pay and wait over 300 rounds."""
+    argparse.ArgumentParser(description=main.__doc__).parse_args()
     strategies = CHEATING_STRATEGIES * 30
     strategies += [Strategy("honest newcomer", first_round=number) for number in range(60, 260)]
     strategies += [Strategy("honest from round 1")] * (20_000 - len(strategies))
