@@ -6,4 +6,4 @@
 - **Cause:** A backup's entry in `usage-limits.json` was recognized by its round, and only before the entry of a later restore.
 - **Fix:** The entry has the digest of the backup's database. The round still identifies the entries of earlier releases.
 - **Cost:** A backup hashes its database twice.
-- **Test:** `test_backup_right_after_a_move_has_change_records` in `tests/operations/test_lost_segments.py`
+- **Test:** Removed in 3b1a312, with its trigger: [the log archive](../log-archive.md) replaced `usage-limits.json` and this refusal.

@@ -15,7 +15,7 @@
   its links, remains an outage: timely uploads fail in it too. Late reveals then count; the stall of 8 s in
   `tests/protocol/test_flooded_deadline.py` is expected to fail. The queues' latency was not measured.
 - **Test:** `tests/storage/test_short_outages.py::test_flood_at_the_deadline_does_not_reopen_the_window`,
-  `tests/service/test_floods.py`, `tests/storage/test_fault_reports.py`, `tests/protocol/test_flooded_deadline.py`
+  `tests/service/test_floods.py`, `tests/storage/test_closing.py`, `tests/protocol/test_flooded_deadline.py`
 
 ## An outage that begins after the deadline
 
@@ -32,4 +32,4 @@
   fills the links by the deadline: the nodes and the log then receive what they would in a cut, in which timely uploads fail and must get time
   to be repeated. A repeated upload cannot prove when it was first tried. Nothing secret is disclosed before the window has ended for good.
 
-Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed), and its tests have moved.
+Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed). The tests above cover it, and the stall of 8 s now passes.

@@ -7,4 +7,4 @@ Version 5 has no scoring revisions, so the code and its test are gone. The rest 
 - **Cause:** The upgrade wrote the revision to `pool.toml` only if the log lacked it, and it writes the log first.
 - **Fix:** It does so if either lacks it.
 - **Cost:** None.
-- **Test:** `tests/operations/test_command_checks.py::test_repeated_upgrade_writes_the_logged_revision_to_the_file`
+- **Test:** Removed in 3508891, with `scoring.revision`.

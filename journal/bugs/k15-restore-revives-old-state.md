@@ -16,5 +16,6 @@ fixes of their own.
 
 **Cost.** Every restore needs new `storage-files` and a `pool resume`.
 
-**Test.** `test_restore_revives_no_token_and_pauses_the_pool` and
-`test_running_storage_nodes_bound_the_round_by_their_hosts` in `tests/operations/test_restore_sequences.py`.
+**Test.** `tests/operations/test_restore_sequences.py::test_restore_revives_no_token_and_pauses_the_pool`. The count of hosts and its test
+were removed in 3b1a312: [the log archive](../log-archive.md) bounds the lost rounds instead. See
+`tests/operations/test_log_archive.py::test_restore_refuses_an_archive_from_before_a_round_that_storage_has_seen`.

@@ -11,8 +11,7 @@ Tests: `tests/protocol/test_certification.py`, `tests/bench/test_study.py`. The 
 - **Cause:** Held-out loss cannot see them, and neither replays nor row checks cover every update.
 - **Fix:** A round whose accepted updates fit the audit budget replays them all before the merge
   (`k20-small-pool-merges-false-update.md`). None beyond that.
-- **Test:** Expected to fail: `tests/protocol/test_open_pay_bugs.py::test_large_pool_merges_no_false_update`.
-  Expected to fail:
+- **Test:** Expected to fail in version 4, and passing now: `tests/protocol/test_certification.py::test_large_pool_merges_no_false_update`,
   `tests/bench/test_mixed_scripts.py::test_copies_get_no_reward_while_the_model_learns_a_script`.
   Noise with false gains is fixed; see `k20-noise-and-clones.md`.
 

@@ -54,4 +54,4 @@ More false updates get a pending reward with weight 1, which their audit forfeit
 Nothing changed on text in one script, with shards of 8 to 64. If every honest update of a round has weight 1, these have the same weight.
 
 **Tests:** `tests/bench/test_mixed_scripts.py::test_honest_updates_are_paid_after_text_in_another_script_is_added`,
-`tests/protocol/test_paid_limits.py`
+`tests/protocol/test_deferred_pay.py::test_honest_updates_vest_in_full_whether_deferred_or_pending`

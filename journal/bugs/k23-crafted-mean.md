@@ -18,6 +18,6 @@ The rest of this file describes version 4.
   more than before. A mean that cut the next round's pay to a third looked like the effect, but plain further training cut it as much.
 - **Cost:** Such a round waits for its replays. For replays of 19 to 38 s and 40 validators, the median was 38 s after the reveal deadline, and 126 s
   (at most 432 s) with a fifth of them silent.
-- **Test:** `tests/protocol/test_replayed_rounds.py`. Expected to fail:
-  `tests/model/test_open_steep_model_bug.py::test_honest_updates_are_paid_after_a_crafted_mean`, which shows the lost pay.
+- **Test:** `tests/protocol/test_replayed_rounds.py`. Expected to fail in version 4, and passing now:
+  `tests/model/test_steep_model.py::test_honest_updates_are_paid_after_a_crafted_mean`, which showed the lost pay.
   `tests/validator/test_crafted_updates.py` shows on real validators that two keys can get a crafted mean published.

@@ -7,8 +7,8 @@ Test: `tests/protocol/test_colluder_delay.py`. The rest of this file describes v
 - **How it showed:** Colluders force reviews in every round, which delayed a simulated round by about 5 s.
 - **Cause:** An honest validator that measures a crafted update can send the same report.
 - **Fix:** None. One attempt shortens the delay, and lets colluders set scores. The other ejects honest validators, and colluders evade it.
-- **Test:** Expected to fail:
-  `tests/protocol/test_open_pay_bugs.py::test_validators_that_force_reviews_are_ejected`
+- **Test:** Its expected failure was removed in 4d4390f, since version 5 has no reviews. The delay is covered by
+  `tests/protocol/test_colluder_delay.py::test_colluders_add_at_most_a_second_or_lose_stake`.
 
 ## Attempt: no reviews for an overruled dissenter
 

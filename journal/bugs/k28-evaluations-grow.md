@@ -26,8 +26,6 @@ The second run's counters show no replay, so these counts are not comparable wit
   `full_reward_worker_count = 0`, the pay per update follows the capacity, and so rises.
 - **Still open:** Workers beyond the capacity are refused or cost more evaluations. With batches of 16, 50 workers per validator need
   over 64 evaluations, and `init` chooses a budget of up to 114. With two gradient batches, the simulation grew by 34% from 500 workers to the capacity.
-- **Tests:** `tests/protocol/test_scoring.py::test_evidence_keeps_its_floor_and_its_budget_up_to_the_capacity`,
-  `tests/bench/test_checker.py`, `tests/operations/test_evaluation_budget.py`. The simulated rounds of `tests/protocol/test_evaluation_bound.py`
-  also pass without the fix, since the simulation never counted version 3's added rows. Expected to fail:
-  that file's `test_four_times_the_workers_cost_at_most_a_quarter_more_evaluations`, and
-  `test_scoring.py::test_evidence_for_50_workers_per_validator_needs_at_most_49_evaluations` with batches of 16.
+- **Tests:** `tests/protocol/test_evaluation_bound.py::test_four_times_the_workers_cost_at_most_a_quarter_more_evaluations`, which was expected
+  to fail in version 4, `tests/bench/test_checker.py` and `tests/operations/test_replay_defaults.py`. The expected failure for 50 workers per
+  validator was removed in 4d4390f, since the budget now limits only newcomers.

@@ -9,4 +9,5 @@ Version 5 has replaced these limits by [deferred pay](../deferred-pay.md), and t
   provisional weights. `verify` requires the exact set.
 - **Cost:** A late reference worker delays the final weights, and sums whose weights change are repeated; not
   measured.
-- **Test:** `tests/protocol/test_baseline.py::test_reference_that_reveals_last_sets_the_baseline`
+- **Test:** Removed in 4d4390f, with the baseline. Only open training still takes limits from the same round:
+  `tests/protocol/test_excess_limits.py::test_late_reference_update_removes_a_copy_from_the_merge`

@@ -10,7 +10,7 @@
   discussed separately.
 - **Test:**
   `tests/protocol/test_confirmed_windows.py::test_commit_counts_after_a_storage_outage_that_began_at_the_deadline`,
-  `test_consecutive_log_gaps_extend_the_commit_window_only_once`,
+  `test_consecutive_log_gaps_move_no_deadline_and_lose_no_stamped_commit`,
   `tests/worker/test_timing.py::test_commit_is_due_by_the_send_by_time`
 
-Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed), and its tests have moved.
+Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed). The tests above are those of the new rule.

@@ -21,6 +21,7 @@ Version 5 has replaced these limits by [deferred pay](../deferred-pay.md), and t
   17 of 90 attempts got a pending reward, and 4 weight 1. No limit on the gain can separate the two: one that zeroes noise at two thirds also
   zeroes an honest partial shard at 10%. Nor can the excess, since the shard test is off exactly when an honest excess is near chance, and
   8 rows have a larger standard error than a whole shard. Refusing partial shards in those rounds would take the pay of slow honest workers.
-  That leaves the replay, which comes after the pending reward. Expected to fail:
-  `test_noise_that_declares_a_partial_shard_has_no_credit_while_the_shard_test_is_off`.
-- **Test:** `tests/protocol/test_paid_limits.py::test_noise_with_a_large_gain_on_a_new_script_is_not_merged`
+  That leaves the replay, which comes after the pending reward.
+- **Test:** The noise limit and its tests were removed in 4d4390f, since only replays and standing now give weight:
+  `tests/protocol/test_deferred_pay.py::test_false_update_is_not_merged_and_does_not_vest_by_the_audit_of_another`,
+  `tests/protocol/test_deferred_pay.py::test_round_after_an_addition_defers_only_the_pay_of_newcomers`

@@ -30,4 +30,5 @@ Refunds wait for those audits. Eight simulated validators with two replays each 
 274 if 26 awards had no weight, and 315 if 87 had none. For 20,000 workers and 400 validators, half of one round takes 75 rounds of
 audits (calculated). If no update has weight, the round pays and leaves the model unchanged, and the reference still advances.
 
-**Tests:** `tests/protocol/test_unweighted_awards.py`, `tests/protocol/test_paid_limits.py`
+**Tests:** The wider limits and their tests were removed in 4d4390f. `tests/bench/test_mixed_scripts.py::test_copies_get_no_reward_while_the_model_learns_a_script`
+and `tests/protocol/test_deferred_pay.py::test_false_update_is_not_merged_and_does_not_vest_by_the_audit_of_another` cover the scenario.

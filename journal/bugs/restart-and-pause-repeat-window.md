@@ -17,6 +17,6 @@
 
 - **Cost:** Two long silences now repeat the window. So does, as before, a restart with a pause that is long or near the
   deadline: a majority has then lost uploads, and the alternative is a partial round.
-- **Test:** `tests/protocol/test_confirmed_windows.py::test_separate_faults_add_up_only_if_both_lose_uploads`, and the test before it
+- **Test:** `tests/protocol/test_simulated_deadlines.py::test_faults_of_two_minorities_add_up_only_if_they_overlap`
 
-Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed), and its tests have moved.
+Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed). The tests above are those of the new rule.

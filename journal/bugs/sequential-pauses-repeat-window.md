@@ -7,6 +7,6 @@
 - **Found afterwards:** [Long pauses do lose uploads](restart-and-pause-repeat-window.md), and add up again.
 - **Other option:** Not reporting early pauses. A short gap in the log could then hide the pause of a majority.
 - **Cost:** One field per heartbeat. A pause that begins during a node's probe of its own URL still counts like a restart.
-- **Test:** `tests/protocol/test_confirmed_windows.py::test_only_pauses_that_are_far_apart_do_not_add_up`, `tests/storage/test_fault_reports.py`
+- **Test:** `tests/protocol/test_simulated_deadlines.py::test_faults_of_two_minorities_add_up_only_if_they_overlap`, `tests/storage/test_closing.py`
 
-Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed), and its tests have moved.
+Version 5 has [replaced this rule](../window-closing.md#expectations-that-changed). The tests above are those of the new rule.

@@ -45,5 +45,6 @@ Version 5 has replaced these limits by [deferred pay](../deferred-pay.md), and t
 - **Still open:** With a larger addition, a few honest updates still earn zero (the first table), also on slices of the earlier text.
   One had 3.7 times the reference updates' median divergence, which a higher limit could not tell from poison. With 90% Cyrillic, a study had 8 `harmful` and 7 `no_gain`
   of 420, and slices of either segment gave 1-2% `harmful`. If all segments are small, the order is random as before.
-- **Tests:** `tests/protocol/test_batch_usage.py`. Expected to fail: `tests/protocol/test_open_data_bugs.py`
+- **Tests:** `tests/protocol/test_batch_usage.py`. The expected failure was removed in 4d4390f, since a failed test now only defers pay:
+  `tests/bench/test_mixed_scripts.py::test_honest_updates_are_paid_after_text_in_another_script_is_added`
 - **Limit:** A tester showed that two small segments can be due in one round, so that one supplies a score batch. None of 150 honest updates earned zero then.

@@ -1,6 +1,6 @@
 # An upgrade after a restore fitted the wrong evaluation budget
 
-Version 5 fits no evaluation budget, so the code and its test are gone. The rest of this file describes version 4.
+Version 5 fits no evaluation budget, but its upgrade still counts validators, which the test covers. The rest of this file describes version 4.
 
 - **Found by:** a review of the code, and independently by a tester who did not write it.
 - **How it showed:** In a unit test: for 14 validators and 2,000 workers, `evaluation_budget` stayed at a value
@@ -10,4 +10,4 @@ Version 5 fits no evaluation budget, so the code and its test are gone. The rest
 - **Fix:** The one function that counts validators for an upgrade counts them. In the tester's script, the budget now
   rises from 8 to 10, and all 3 workers commit.
 - **Cost:** None.
-- **Test:** `tests/operations/test_evaluation_budget.py::test_upgrade_after_a_restore_counts_unconfirmed_stakes`
+- **Test:** `tests/operations/test_replay_defaults.py::test_upgrade_after_a_restore_counts_unconfirmed_stakes`
