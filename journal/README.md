@@ -1,24 +1,54 @@
 # Journal
 
 One file per design decision, with the options tried, their numbers, and the wrong guesses.
-[`bugs/`](bugs/) has one file per bug.
+[`bugs/`](bugs/) has one file per bug. Read [the architecture](../docs/architecture.md) first. Each number here is from the
+entry's own experiment; [performance.md](../docs/performance.md) has the current ones.
+
+## The ten decisions that matter most
+
+How the pool learns, and what it pays for:
+
+1. **[Momentum and a step search](step-search.md).** A round's mean needs a step size and a check, so validators measure candidate steps on
+   fresh text, on top of Nesterov momentum: the search alone gained under 1%, and momentum 18%.
+2. **[One pooled score](pooled-score.md).** Nine tests on one held-out batch gave 21-75% of honest updates no pay, so an update's gain is its product
+   with the gradient of 16 batches, which pays at least 99.3% of the useful ones.
+3. **[Secret committees](scheduler.md).** Colluders who knew a committee could pause its honest members, so the draws stay secret until finality:
+   the share of captured committees fell from 1.1e-2 to 9.4e-6.
+4. **[Vesting by sampled replays](vesting.md).** Validators can replay about 3,200 of 20,000 shards, so pay is pending until a secret sample of a key's
+   updates passes, and half is held for a second sample: a key that starts to cheat earns 0.53 of honest pay per trained update.
+5. **[Certifying a round](certification.md).** No statistical test sees a backdoor, and 10% of the keys planted one in ten rounds, so 40 replayed samples
+   decide whether a round merges unreplayed updates: the best simulated attacker kept 0.18% of the weight.
+6. **[Deferring pay instead of taking it](deferred-pay.md).** Tests zeroed 15 of 420 honest updates on new text, and wider limits paid copies, so a failed test
+   only defers pay until a replay: all 7,698 honest updates vested, and none of 540 false ones was pending.
+
+How it stays fast and right under load and faults:
+
+7. **[Folded previews](previews.md).** Every committee member downloaded every update, so members read a count sketch of the updates that need no screening:
+   2.17 times an update's size instead of 9.0.
+8. **[Storage nodes close deadlines](window-closing.md).** The log guessed outages from missing heartbeats and admitted late reveals, so each node reports its own
+   interruptions: losing three of nine hosts and the leader delays the seal by at most 0.2 s instead of 20 s.
+9. **[Waiting for a busy node](retry-storm.md).** Clients took slow answers for failures and overloaded storage with TLS handshakes, so nodes report progress
+   and clients keep their connections: 2,000 of 2,000 reveals got a receipt instead of 1,346.
+10. **[Restoring from the log's archive](log-archive.md).** A restore inferred what lost rounds had disclosed, which caused 36 bugs, so a round waits until its
+    opening is archived: 300 losses of all coordinators cost no final round older than 0.3 s.
+
+The other entries follow, by the protocol version for which they were written. Later entries replace the rules of earlier ones.
 
 ## Protocol version 5
 
 - [One live protocol version, and frozen earlier ones](frozen-versions.md)
-- [Storage nodes close deadlines with their own reports](window-closing.md)
+- [The size of the source](source-size.md)
+- [The simulator's invariants](simulator-invariants.md)
+- [Version 5 under faults](version-5-fault-runs.md)
 - [Allowances for uploads that storage delayed](upload-allowances.md)
 - [Warning about a site whose loss stops the pool](site-warnings.md)
 - [Timing minority faults against a control](fault-table.md)
-- [A restore from the log's archive](log-archive.md)
 - [An independent check of deadlines, slow links and cuts](failures-check.md)
 - [An independent check of restores, exports, data and payouts](records-check.md)
-- [Certifying a round by a replayed sample](certification.md)
 - [Certification in the simulator](certification-simulation.md)
 - [Certification with real training](certification-study.md)
 - [The independent check of certification](certification-check.md)
 - [Fitting shards to the validators' replays](replay-defaults.md)
-- [Deferring pay instead of taking it](deferred-pay.md)
 - [Floating-point reports that cannot delay a round](row-repeats.md)
 - [Contested screening under open training](open-screening.md)
 - [Bounding the delay of silent validators](silent-validators.md)
@@ -27,7 +57,6 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Packing updates](packed-updates.md)
 - [A storage node that lags](lagging-storage-nodes.md)
 - [Joining with a token](joining.md)
-- [Folded previews, and a validator's CPU and memory](previews.md)
 - [Bundles, corrections, and a vote that overlaps grace](bundles.md)
 - [The log around the deadline](log-under-load.md)
 - [The state machine's CPU time](state-machine-cost.md)
@@ -84,7 +113,6 @@ One file per design decision, with the options tried, their numbers, and the wro
 - [Joining etcd when a member's name does not resolve](unresolvable-peers.md)
 - [Stake only for exact values](unstable-values.md)
 - [Version 3 under random faults](version-3-fault-runs.md)
-- [Version 5 under faults](version-5-fault-runs.md)
 - [Version 3 on one machine: latency, default shards and learning](version-3-measurements.md)
 - [An independent review of version 3](version-3-review.md)
 - [Row checks that unrevealed commitments cannot thin](whole-row-checks.md)
@@ -103,18 +131,15 @@ The code that these entries name is in commit 93f4bf7 or earlier.
 - [Reading instruction data](instruction-data.md)
 - [An object store: archive, not primary store](object-store.md)
 - [Pinned kernels against a tolerance](pinned-kernels.md)
-- [The pooled score, its evidence and its pay](pooled-score.md)
 - [Readers per update, waves and range sums](readers.md)
 - [Replicas that disagree, and the database of version 1](replica-agreement.md)
 - [One stamp per reveal, and three copies before its receipt](reveal-stamps.md)
 - [Fetching single training rows](row-fetches.md)
-- [Secret draws, and timing outside consensus](scheduler.md)
 - [Paying each reward once](settlements.md)
 - [Binding an update to its shard](shard-binding.md)
 - [What one storage node carries](storage-capacity.md)
 - [Rates, steps, shards, and how many workers help](training-schedule.md)
 - [Upgrading a pool from protocol version 1](upgrades.md)
-- [Vesting](vesting.md)
 - [Taking waiting workers off the coordinators](waiting-workers.md)
 - [Version 2 under peak load](peak-load.md)
 
@@ -153,10 +178,7 @@ The code that these entries name is in commit 2b7f596 or earlier.
 - [Review of defaults, tolerances and the test run](review.md)
 - [The limits that an update must meet](scoring-limits.md)
 - [A shard proof that cannot be cached](shard-proof.md)
-- [The size of the source after protocol version 3](source-size.md)
-- [Step search against outer Nesterov momentum](step-search.md)
 - [Hedging without a retry storm](storage-hedging.md)
-- [The retry storm of 100,000 workers](retry-storm.md)
 - [CPU cost of receiving a reveal](storage-ingest.md)
 - [Bursts beyond a storage node's capacity](storage-overload.md)
 - [Timely reveals under overload](late-reveals.md)
