@@ -7,6 +7,7 @@ header, and ledger entries for `--history-keys` keys; benchmarks.ledger_reads fi
 import argparse
 import asyncio
 import contextlib
+import json
 import shutil
 import sqlite3
 import tempfile
@@ -56,14 +57,15 @@ def has_final_round(path):
 
 def write_history(path, record, history_key_count):
     number = record.header.round_number
+    body = json.dumps({"opening": {"capacity": record.body.opening.capacity}})  # for absences
     with contextlib.closing(sqlite3.connect(path)) as connection, connection:
         write_changes(connection, Changes(ledger_changes=[ArchivedRound.from_record(record)]))
         for earlier in range(1, number):
             header = msgspec.json.encode(
                 msgspec.structs.replace(record.header, round_number=earlier)
             )
-            connection.execute(
-                "REPLACE INTO rounds VALUES (?, ?, '{}')", (earlier, header.decode())
+            connection.execute(  # keeps the real round 1, whose opening the overview reads
+                "INSERT OR IGNORE INTO rounds VALUES (?, ?, ?)", (earlier, header.decode(), body)
             )
             connection.execute(
                 "REPLACE INTO ledger_entries SELECT ?1, key, 9, 0, 0, 0, 0, ?1 - 1 FROM accounts "
