@@ -14,8 +14,8 @@ from hearthline.protocol.arithmetic.previews import (
 )
 from hearthline.protocol.committees.costs import (
     compute_read_size,
-    compute_updates_per_validator,
     count_replay_tokens,
+    count_validator_tasks,
 )
 from hearthline.protocol.committees.precomputation import MAX_PRECOMPUTED_SIZE
 from hearthline.protocol.genesis import ModelSpec, TensorSpec
@@ -115,7 +115,7 @@ class ValidatorLoad:
     def __init__(self, deployment: Deployment, evidence: EvidencePlan, screened_count: int) -> None:
         self._deployment = deployment
         parameters, size, spec = deployment.parameters, deployment.update_size, deployment.spec
-        self.update_count = count = compute_updates_per_validator(
+        self.update_count = count = count_validator_tasks(
             parameters, deployment.validator_count, deployment.worker_count
         )
         uploads, downloads = _SUM_TRANSFERS
@@ -132,9 +132,7 @@ class ValidatorLoad:
             summed_size = size * deployment.worker_count / deployment.validator_count
             read_size += round(summed_size * lost_share / (1 - lost_share))
         self.upload_size, self.download_size = uploads * size, read_size + downloads * size
-        pass_count = compute_updates_per_validator(
-            parameters, deployment.validator_count, screened_count
-        )
+        pass_count = count_validator_tasks(parameters, deployment.validator_count, screened_count)
         row_count = pass_count * evidence.row_check_percent // 100
         gradients_size = row_count * build_row_gradient_dtype(spec.value_count).itemsize
         self._buffer_size = read_size + min(gradients_size, MAX_PRECOMPUTED_SIZE)

@@ -19,7 +19,7 @@ from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.arithmetic.merge_kernels import apply_mean
 from hearthline.protocol.arithmetic.tensors import decode_mean, encode_sum
 from hearthline.protocol.committees import tasks
-from hearthline.protocol.committees.costs import compute_updates_per_validator
+from hearthline.protocol.committees.costs import count_validator_tasks
 from hearthline.protocol.committees.input_digests import FeedState, InputDigests, build_claim
 from hearthline.protocol.committees.messages import Report, encode_rows
 from hearthline.protocol.committees.votes import Row
@@ -306,9 +306,7 @@ class ValidatorRound:
         """Do everything for the share of the commitments that needs no update's bytes."""
         context, opening = self.context, self.opening
         commit_count = (await context.coordinator.get_status()).commit_count
-        count = compute_updates_per_validator(
-            opening.parameters, len(opening.validators), commit_count
-        )
+        count = count_validator_tasks(opening.parameters, len(opening.validators), commit_count)
         if count >= MIN_BATCHED_UPDATE_COUNT:
             self.downloads.batches = ReadBatches(context.storage, self._group)
         training_size = sum(item.training.size for item in opening.data if not item.is_withdrawn)

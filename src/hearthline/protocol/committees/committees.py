@@ -11,8 +11,8 @@ from hearthline.protocol.committees.audits import Audit, Audits
 from hearthline.protocol.committees.context import AttemptContext, RevealedUpdate
 from hearthline.protocol.committees.costs import (
     CostModel,
-    compute_updates_per_validator,
     count_gradient_tokens,
+    count_validator_tasks,
 )
 from hearthline.protocol.committees.draws import Draws
 from hearthline.protocol.committees.entries import (
@@ -272,7 +272,7 @@ class Committees:
             return 0
         registry, rules = self.registry, self._inputs[1].rules
         update_count, screened_count, gradient_count = (
-            compute_updates_per_validator(registry.parameters, len(registry.keys), count)
+            count_validator_tasks(registry.parameters, len(registry.keys), count)
             for count in (len(self._reveals), self._screened_count, rules.gradient_batch_count)
         )
         token_count = screened_count * (rules.tokens_per_update + rules.row_tokens_per_update)

@@ -10,11 +10,9 @@ MAX_UPDATES_PER_PASS = 4  # that a validator may collect before it runs the slic
 PRODUCT_TOKEN_COUNT = 8  # that cost as much as the norm and the gain of an unscreened update
 
 
-def compute_updates_per_validator(
-    parameters: Parameters, validator_count: int, update_count: int
-) -> int:
-    """Return the mean number of updates that a validator scores, rounded up."""
-    return -(-update_count * min(parameters.committee_size, validator_count) // validator_count)
+def count_validator_tasks(parameters: Parameters, validator_count: int, task_count: int) -> int:
+    """Return a validator's mean share of `task_count` tasks of a committee each, rounded up."""
+    return -(-task_count * min(parameters.committee_size, validator_count) // validator_count)
 
 
 def compute_read_size(parameters: Parameters, update_size: int, *, is_screened: bool) -> int:

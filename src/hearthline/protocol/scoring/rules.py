@@ -15,6 +15,7 @@ from hearthline.protocol.arithmetic.previews import (
     choose_preview_format,
     compute_row_margin_percent,
 )
+from hearthline.protocol.committees.costs import count_validator_tasks
 from hearthline.protocol.committees.partial_replays import can_outlast_report_delay
 from hearthline.protocol.committees.replays import (
     count_announced_replays,
@@ -75,11 +76,6 @@ class _UpdateCosts(NamedTuple):
     # Work on an update can delay the round. It gets more than this share of the budget only as far
     # as `target` needs it.
     budget_percent: int
-
-
-def _count_tasks(parameters: Parameters, validator_count: int, committee_count: int) -> int:
-    """Return in how many of `committee_count` committees one validator sits."""
-    return -(-committee_count * min(parameters.committee_size, validator_count) // validator_count)
 
 
 def _count_committees(parameters: Parameters, validator_count: int, task_count: int) -> int:
@@ -143,7 +139,7 @@ def compute_gradient_batch_count(
     config, validator_count = parameters.scoring, max(1, validator_count)
     capacity = compute_screening_capacity(spec, parameters, validator_count)
     budget = config.evaluation_budget * spec.batch_token_count
-    update_count = _count_tasks(parameters, validator_count, capacity)
+    update_count = count_validator_tasks(parameters, validator_count, capacity)
     remaining = budget - update_count * _compute_update_costs(spec).target
     task_count = min(budget // 2, remaining) // (GRADIENT_PASS_COST * spec.batch_token_count)
     task_count = max(_MIN_GRADIENT_TASK_COUNT, task_count)
@@ -167,11 +163,11 @@ def plan_evidence(
     validator_count = max(1, validator_count)
     batch_count = compute_gradient_batch_count(spec, parameters, validator_count)
     gradient_tokens = GRADIENT_PASS_COST * spec.batch_token_count
-    gradient_tokens *= _count_tasks(parameters, validator_count, batch_count)
-    update_count = max(1, _count_tasks(parameters, validator_count, screened_count))
+    gradient_tokens *= count_validator_tasks(parameters, validator_count, batch_count)
+    update_count = max(1, count_validator_tasks(parameters, validator_count, screened_count))
     budget = config.evaluation_budget * spec.batch_token_count
     seat_count = max(
-        1, _count_tasks(parameters, validator_count, screened_count + unscreened_count)
+        1, count_validator_tasks(parameters, validator_count, screened_count + unscreened_count)
     )
     share = max(budget * budget_percent // (100 * seat_count), target)
     share = max(floor, min(share, (budget - gradient_tokens) // update_count))
