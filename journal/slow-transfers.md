@@ -41,7 +41,7 @@ A slow node gets no sums, copies or workers, redirects reveals, and is read last
 
 ## Measured
 
-`benchmarks.slow_storage`: three storage nodes with links of 800 Mbit/s, 12 updates of 2.2 MB, 4 validators, four cores of a shared machine.
+`benchmarks.slow_storage` (last in d9f342c): three storage nodes with links of 800 Mbit/s, 12 updates of 2.2 MB, 4 validators, four cores of a shared machine.
 Seconds from the reveal deadline until the slowest worker holds the model, in three runs. The link recovers 5 s after finality,
 and at most 35 s after the deadline, so most figures of 0.4.0 are lower bounds.
 

@@ -1,107 +1,72 @@
-# The size of the source after protocol version 3
+# The size of the source
 
-**Problem.** `src/` should have under 40,000 lines, by removing mechanisms, and half of its 124
-duration constants. Release 0.2.0 had 42,223 lines; version 3 added streams, homes, range sums, reviews
-and refunds, and had to keep the HTTP API and the rules that they replace.
+**Problem.** Release 0.5.0 should have had fewer live lines, those of `src/` outside `compat/`, than the 56,656 of release 0.4.0.
 
-**Result.** The durations are halved. **The line target is missed by more than 10,000.** The changes
-below removed 124 lines, and the features and speed work of the same release added more.
+**Result. The target is missed by 18,100 lines.** Version 5 deleted the version flags, the baseline, reviews, the merge tree, inferred deadlines and inferred restores.
+But it added more mechanisms than it replaced, and a search for dead and repeated code found under 30 lines.
 
-| Package | Lines: 0.3.0 | 62ab0d8 | Durations: 0.3.0 | 62ab0d8 |
-|---|--:|--:|--:|--:|
-| `protocol` | 11,102 | 11,437 | 3 | 3 |
-| `coordinator` | 7,086 | 7,144 | 23 | 8 |
-| `bench` | 5,750 | 5,981 | 15 | 7 |
-| `model` | 4,586 | 4,670 | 2 | 1 |
-| `storage` | 4,152 | 4,210 | 20 | 8 |
-| `client` | 3,510 | 3,631 | 34 | 11 |
-| `operations` | 3,203 | 3,281 | 10 | 2 |
-| `cli` | 2,761 | 2,756 | 1 | 0 |
-| `validator` | 1,636 | 1,668 | 2 | 0 |
-| `worker` | 1,491 | 1,516 | 2 | 0 |
-| `pool` | 1,409 | 1,409 | 1 | 0 |
-| `compat` | 1,075 | 1,075 | 0 | 0 |
-| `service` | 791 | 797 | 5 | 3 |
-| `local` | 746 | 750 | 4 | 2 |
-| `scheduler` | 440 | 479 | 3 | 0 |
-| `timing.py` | 0 | 26 | 0 | 17 |
-| All | 49,744 | 50,836 | 125 | 62 |
+| Package | 704ce00 | ed97f81 | Change | What the growth bought |
+|---|--:|--:|--:|---|
+| `protocol` | 13,043 | 16,704 | +3,661 | [Certification](certification.md), [deferred pay](deferred-pay.md) and its refunds, [folded previews](previews.md), [packed updates](packed-updates.md), jobs and membership in the log |
+| `operations` | 4,254 | 7,338 | +3,084 | [Further jobs](jobs.md), [joining](joining.md), restores from the archive, payment commands, `watch` and hub uploads, and `verify` for the new rules |
+| `storage` | 5,451 | 8,080 | +2,629 | [Closing reports](window-closing.md), [allowances](upload-allowances.md), probes of links and disks, [orphaned reveals](orphaned-reveals.md), batched copies, the log archive |
+| `coordinator` | 8,009 | 10,309 | +2,300 | [The log archiver](log-archive.md), membership, [relays across a cut](site-cuts.md), [slow uplinks](slow-coordinators.md) |
+| `client` | 4,044 | 5,942 | +1,898 | [Kept connections](retry-storm.md), routes and [transfer rates](slow-transfers.md), the archive's client |
+| `model` | 5,345 | 6,789 | +1,444 | Text that jobs share, inspection of data, exact answers, export settings |
+| `cli` | 2,893 | 4,011 | +1,118 | `start-job`, `watch`, joins, restores, and the worker's check |
+| `validator` | 1,849 | 2,528 | +679 | Checkpoints of replays, jobs, heartbeats, batched reads |
+| `worker` | 1,667 | 2,109 | +442 | Jobs, and the check of a machine |
+| `bench` | 6,058 | 6,406 | +348 | Checks of alerts, and the new attackers and faults |
+| `pool` | 1,604 | 1,905 | +301 | The archive's objects, jobs, the list of coordinators |
+| `service` | 1,133 | 1,262 | +129 |  |
+| `local` | 788 | 857 | +69 |  |
+| `scheduler` | 486 | 516 | +30 | Late sums |
+| **Live**, with the top-level modules | **56,656** | **74,788** | **+18,132** | |
+| `compat` | 1,079 | 5,901 | +4,822 | [Frozen versions 2 to 4](frozen-versions.md), instead of 41 flags in live code |
 
 ```sh
 git grep -h '' COMMIT -- 'src/hearthline/PACKAGE/*.py' | wc -l
-git grep -hE '^_?[A-Z_0-9]+_(S|MS) =' COMMIT -- 'src/hearthline/PACKAGE/*.py' | grep -vc 'PER_S ='
 ```
 
-In both columns, the second command omits rates, pool parameters, multiples of a constant, and literals
-in calls and defaults, such as `StorageClient`'s timeout and the values of `TransferKind`.
+## The search
 
-## What was removed
+| Method | Found in live code |
+|---|---|
+| vulture | Nothing. Its candidates are registered by decorators, loaded by name, serialized, or part of the worker's API. |
+| Defaults that no caller overrides | Two parameters, removed. The others are commands' options, one timeout, one local variable, or set by tests and studies. |
+| Routes that no other code names | None. |
+| Options that the manual does not name | Each has `--help` and an effect; none was removed. |
+| Runs of six equal lines | Signatures, imports, and the options that `init` and `start-job` share, which typer needs in each signature. |
+| Functions with equal syntax trees | A validator's share of tasks, merged. One other pair cancels tasks. |
+| Code for old programs | [A flag on nine endpoints, and a refusal](replica-agreement.md#old-clients), removed. |
 
-| Change | Durations |
-|---|--:|
-| A validator waits for an upgrade with the status long poll; the harness sleeps until the deadline. Both polled. | -2 |
-| Defragmentation has no timeout, and a progress estimate no warm-up period. | -2 |
-| Five durations restated a pool parameter and are now computed from `storage_timeout_ms`, `failover_ms` or the reveal window. The two in `client` use the default values. | -5 |
-| Constants with one reason became one. `hearthline/timing.py` has the 17 that roles share, and four `timing.py` files are gone. | -54 |
+The longest repeated runs are between `compat/v4` and `protocol`. They stay, since a change to a live rule must not change how old rounds verify.
 
-So most of the gain is fewer values to choose, and only four timers are gone. The cost is coupling:
-`CHECK_INTERVAL_S`, for example, now paces heartbeats, scrubbing and the local supervisor.
-
-`client/retries.py` has the one backoff and `retry_refusals`. `client/concurrency.py` has one notifier,
-one task group that raises its first error, and one bounded map. Each replaced several hand-written
-copies, but saved few lines: a copy had five to ten, and its replacement needs an import.
-
-These values changed:
-
-| Duration | Before (s) | After (s) |
-|---|--:|--:|
-| Database flush; etcd maintenance | 1 | 3 |
-| A client's idle connection | 3,000 | 3,600 |
-| A storage node's clock margin; its poll of draining transfers | 0.015; 0.005 | 0.02; 0.01 |
-| Shortest and longest publication | 0.2; 0.8 | 0.25; 0.75 |
-| An unread chunk | 4 | 5 |
-| Connection of an uplink probe | 2 | 1.5 |
-| The operator's health check; the probe before a restore; the first progress line | 5; 3; 5 | 10 |
-| The harness's reads; its linger; its notices | 5; 5; 15 | 10 |
-| Polls of a file lock; a snapshot; local processes | 0.05; 0.25; 1 | 0.1; 0.1; 0.5 |
-
-Failover is unchanged within the noise. `benchmarks/failover.py` ran alternately on 9ed0330 and
-235c763, three times with six trials, on three cores of a busy machine:
-
-| Fault | Medians before (s) | Medians after (s) | Maximum before (s) | Maximum after (s) |
-|---|---|---|--:|--:|
-| Kill | 0.47, 0.65, 0.61 | 0.63, 0.49, 0.57 | 0.83 | 0.85 |
-| Pause | 0.58, 0.59, 0.53 | 0.62, 0.52, 0.58 | 0.75 | 0.74 |
-
-## What failed
-
-- **Downloads through `create_temporary_file`** saved 12 lines and was reverted. That helper creates
-  missing directories and uses mode 0600, so other users could not have read an exported adapter.
-- **One search for the nearest site** instead of two was drafted. It saves about 25 lines, but a
-  validator could keep a distant site permanently.
+No benchmark or study measures a deleted rule. The last ones were removed with their rules, or when another script replaced them:
+`benchmarks/independent/merge_limits.py` was last in d44c355, and `benchmarks/slow_storage.py` in d9f342c.
 
 ## What stays
 
-vulture, mypy's inferred types and a search for repeated runs of six lines had found 107 removable
-lines before 0.3.0. Since then, nearly all packages except `protocol`, whose rules a replay needs,
-were read for mechanisms. The following are judgments from that reading; none was built.
+These are judgments from reading the code; none was built.
 
 | Candidate | Why it stays |
 |---|---|
-| The four transports in `client` | Their failure rules differ: coordinators are tried in turn, a home is kept until it fails, storage requests are hedged, and a stream repeats its open calls. They share the backoff. |
-| `StatusClient` beside `CoordinatorClient` | Merging saves about 25 lines and gives a file of 460. |
-| Two relays | One serves a signed publication, the other the bytes of a blob. |
-| The status, header and statement polls | They are the documented HTTP API. |
-| A storage node's status poll beside its publication poll | Both are calls on one stream. A publication also needs the header, the opening and a signature, which the mean and the step would wait for. |
-| The harness's checker and recomputation | They call the checks of `verify`. |
-| Libraries instead of our code | msgspec already generates the OpenAPI schemas, tomlkit edits the configuration, prometheus_client keeps the metrics and filelock the locks. The standard library allows only one fork server. |
-| Converting a version 1 pool before the coordinator starts | The rest of the old log is in etcd, which needs a running quorum ([upgrades](upgrades.md)). A converter would repeat the log reader and the snapshot transfer, to replace about 50 lines. |
-| Version 2 paths | They are in `protocol`, for replays. The roles have none. |
-| The accept loop, eviction and admission queues | The public ports accept anonymous floods, and homes hold the workers' connections. |
-| Pacing of feeds | Each reveal wakes a whole committee, and a reply costs CPU time on a stream too. |
-| Uplink probes | A worker would otherwise train an update that it cannot upload. |
-| Backup heuristics and loss detection | A committee without a quorum needs them. |
-| `encode_mean`, `solve_ticket`, `read_pretraining_documents` | Only tests and scripts call them, but moving them removes nothing. |
-| Seven durations outside a `timing.py` | Three belong to the state machine, two to the model of `plan`, one is a histogram's buckets and one a limit of epoll. |
+| `RowConfirmations` beside `FailedRowChecks` | They already share `RowRepeat` and `list_accusers`. Under open training, a leaf waits while each accuser's check is repeated in turn. Otherwise one check is repeated, and nothing waits. One class would branch in every method, and one rule would either [delay rounds](row-repeats.md) or [let colluders take pay](open-screening.md). |
+| The two kinds of refund | They share the choice of periods, the samples and the restore rules. One mechanism would [let free claims delay the refunds of pending pay](deferred-pay.md#refunds-for-claims). |
+| Counts of validators | Commands count stakes with `count_staked_validators`, unconfirmed ones included. A round draws only confirmed stakes whose delay has passed, which is another rule. |
+| Three places that serve old programs | Each prevents a loss. A pool at version 1 answers its old workers with `unavailable`, so that they keep their updates. Its database stays readable for 0.1.0 until the upgrade. A restore also asks old storage nodes for their last round. |
+| Comparisons of `protocol_version` | They read old records, or block a pool that awaits its upgrade. None selects a rule of a new round. |
+| The four transports in `client` | Coordinators are tried in turn, a home is kept until it fails, storage requests are hedged, and a stream repeats its open calls. They share the backoff. |
+| `solve_ticket`, `read_pretraining_documents`, `get_tree`, `upload_reveal` | Only tests and scripts call them, but moving them removes nothing. |
 
-Reaching 40,000 lines means dropping features: even without `bench` and `compat`, over 43,000 remain.
+Reaching the target means dropping features: even without `bench`, 68,000 lines remain.
+
+## The earlier attempt
+
+Release 0.3.0 aimed at 40,000 lines and half of its 125 duration constants. It reached 62 durations, mostly by giving constants with one reason one name, and removed
+only 124 of about 50,000 lines. Shared helpers saved little: a copy had five to ten lines, and its replacement needs an import. Two merges failed:
+
+- **Downloads through `create_temporary_file`** saved 12 lines and was reverted. That helper uses mode 0600, so other users could not have read an exported adapter.
+- **One search for the nearest site** instead of two saves about 25 lines, but a validator could keep a distant site permanently.
+
+This file at 53f9c8e has the changed durations, and the failover times before and after.
