@@ -113,6 +113,7 @@ def test_verify_follows_a_pending_amount_across_the_upgrade():
     study = continue_history(history)
     for account in study.pool.machine.pool.vesting.accounts.values():
         account.next_tranche.amount += 1000
+        study.pool.machine.pool.vesting.pending_amount += 1000
     study.run_round({})
     encoded = [*history.records, *map(msgspec.json.encode, study.records)]
     assert "is pending" in " ".join(list_history_problems(history.genesis_json, encoded))
