@@ -10,4 +10,4 @@ Version 5 has replaced these limits by [deferred pay](../deferred-pay.md), and t
 - **Cost:** A late reference worker delays the final weights, and sums whose weights change are repeated; not
   measured.
 - **Test:** Removed in 4d4390f, with the baseline. Only open training still takes limits from the same round:
-  `tests/protocol/test_excess_limits.py::test_late_reference_update_removes_a_copy_from_the_merge`
+  `tests/protocol/test_reference_limits.py::test_late_reference_update_removes_a_copy_from_the_merge`

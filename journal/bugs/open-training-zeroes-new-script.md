@@ -7,4 +7,4 @@
   it paid 5 to 8 times the average and zeroed 10 times. Version 5 zeroes 5 times. The study itself was not run on 0.4.0, so the share that it would have paid is unknown.
   Both versions zero an update without excess while the shard test is on.
 - **Possible fix:** The round's reference updates already set `excess_limits`, and earlier leaves are scored again when they arrive. They could raise the divergence limit in the same way.
-- **Test:** `test_open_training_pays_updates_that_diverge_as_much_as_the_reference_update` in `tests/protocol/test_excess_limits.py`, an expected failure.
+- **Test:** `test_open_training_pays_updates_that_diverge_as_much_as_the_reference_update` in `tests/protocol/test_reference_limits.py`, an expected failure.
