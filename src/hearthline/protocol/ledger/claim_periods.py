@@ -11,6 +11,7 @@ from enum import IntEnum
 from typing import NamedTuple
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey
@@ -46,6 +47,16 @@ class RoundShares(NamedTuple):
     max_amount: int | None  # of all tiers, if `total_budget` has limited them
     shares: Sequence[tuple[Tier, PublicKey, Share]]
 
+    def select_refunded_tiers(self, *, is_suspect: bool) -> "RoundShares":
+        """Return the shares that price the suspect tier or the others, with only its shortfalls."""
+        if not is_suspect:
+            return self._replace(shares=[row for row in self.shares if row[0] < Tier.SUSPECT])
+        shares = [
+            (tier, key, share if tier is Tier.SUSPECT else replace(share, shortfall=0))
+            for tier, key, share in self.shares
+        ]
+        return self._replace(shares=shares)
+
 
 class ClaimPeriod(msgspec.Struct):
     """Consecutive rounds with diluted claims. Each list has one item per `Tier`."""
@@ -62,6 +73,7 @@ class ClaimPeriod(msgspec.Struct):
     # The full amounts of the shares that have failed or expired since the last refund.
     removed_amounts: list[int] = msgspec.field(default_factory=lambda: [0] * len(Tier))
     is_restored: bool = False  # from a backup, so a lost round may have refunded it
+    is_suspect: bool = False  # it refunds only that tier, and another period the others
 
     def add_round(self, round_number: int, round_: RoundShares, draws: Sequence[int]) -> None:
         """Add the shares of `round_`, given one secret draw for each."""

@@ -133,13 +133,23 @@ class RefundLedger(msgspec.Struct):
                 amount = max(0, amount - claim.amount)
 
     def add_shares(self, round_number: int, round_: RoundShares, draws: Sequence[int]) -> None:
-        """Record the shares of a round with diluted claims, given one secret draw for each."""
-        if round_.max_amount is None:
-            period = ClaimPeriod(len(round_.shares), round_number)
-            period = _select_period(self.claim_periods, period)
-        else:
+        """Record the shares of a round with diluted claims, given one secret draw for each.
+
+        Suspect claims are free and dilute no other tier, so they get a period of their own, whose
+        wait delays no other refund. Only `total_budget` makes the other tiers depend on them.
+        """
+        if round_.max_amount is not None:
             self.claim_periods.append(period := ClaimPeriod(0, round_number, round_.max_amount))
-        period.add_round(round_number, round_, draws)
+            period.add_round(round_number, round_, draws)
+            return
+        for is_suspect in (False, True):
+            part = round_.select_refunded_tiers(is_suspect=is_suspect)
+            if any(share.shortfall for _, _, share in part.shares):
+                new_period = ClaimPeriod(len(part.shares), round_number, is_suspect=is_suspect)
+                periods = [item for item in self.claim_periods if item.is_suspect == is_suspect]
+                if (period := _select_period(periods, new_period)) is new_period:
+                    self.claim_periods.append(period)
+                period.add_round(round_number, part, draws[: len(part.shares)])
 
     def update_shares(
         self, transfers: Sequence[Transfer], expired_keys: Iterable[PublicKey]
