@@ -7,7 +7,9 @@ from msgspec.structs import replace
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK
 from devtools.simulation import world
+from devtools.simulation.claim_attacks import ClaimAttack
 from devtools.simulation.histories import list_problems
+from hearthline.protocol.entries import SetParameters
 from hearthline.protocol.ledger.suspects import FLOOD_THRESHOLD
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.protocol.test_deferred_pay import (
@@ -86,6 +88,27 @@ def test_flood_that_fills_total_budget_expires_the_claims_of_newcomers_too():
     expired_keys = {key for item in study.records for key in item.body.refund_inputs.expired_keys}
     assert expired_keys.intersection(NEWCOMERS) and expired_keys <= {*NEWCOMERS, *SYBILS}
     check_money(study)
+
+
+def test_earlier_cheaters_expire_no_claim_when_total_budget_ends():
+    study = run_flooded_round(2 * FLOOD_THRESHOLD + len(NEWCOMERS))
+    study.run_remaining_audits()
+    keys = world.build_keys("late-newcomer", 5)
+    works = dict.fromkeys([*KEYS, REFERENCE_KEY], HONEST_WORK)
+    study.run_round(works | dict.fromkeys(keys, DIVERGED_WORK))
+    state = study.pool.machine.pool
+    budget = state.progress.spent_amount + state.progress.claimed_amount + ROUND_REWARD // 2
+    study.pool.propose_entry(SetParameters(replace(state.parameters, total_budget=budget)))
+    study.run_remaining_audits()
+    assert study.sum_vested(keys) == sum(map(sum_earned(study.records).get, keys)) > 0
+    check_money(study)
+
+
+@pytest.mark.parametrize("seed", [2, 16, 213])
+def test_random_attack_on_claims_breaks_no_promise(seed):
+    attack = ClaimAttack(seed)
+    attack.run_rounds()
+    assert list(attack.list_violations()) == []
 
 
 def spend_budget(sybil_work, sybil_count, **overrides):

@@ -199,17 +199,17 @@ def test_verify_rejects_a_forged_refund_input(flooded_study, field, path, change
 
 def test_flood_of_failed_tests_does_not_delay_the_refund_of_other_claims():
     options = {"full_reward_worker_count": 4, "round_reward": 10**6, "certification_size": 2}
-    training = TrainingConfig(shard_sequence_count=2048)
+    training = TrainingConfig(shard_sequence_count=256)
     pool = create_pool(8, plateau_rounds=0, replays_per_validator=4, training=training, **options)
     pool.vet_workers(KEYS)
-    study, flood_keys = PayStudy(pool), world.build_keys("flood", 40)
+    study, flood_keys = PayStudy(pool), world.build_keys("flood", 100)
     works = dict.fromkeys(KEYS, HONEST_WORK)
     flood = dict.fromkeys(flood_keys, DIVERGED_COPY) | dict.fromkeys(SYBILS[:8], FALSE_WORK)
     record = study.run_round(works | dict.fromkeys(KEYS[:4], DIVERGED_WORK) | flood)
     claims = {item.commit.key: item.deferred_reward for item in record.body.updates}
     key = max(KEYS, key=claims.get)
     while not study.records[-1].body.refund_inputs.claim_amount:
-        assert len(study.records) < 80
+        assert len(study.records) < 30
         study.run_round(works)
     assert len(pool.machine.pool.vesting.claims) > len(flood_keys) // 2
     refund = sum(item.refunded for item in study.records[-1].body.transfers if item.key == key)

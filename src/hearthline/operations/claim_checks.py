@@ -69,7 +69,7 @@ class ClaimHistory:
         """Add the round's claims, and remove those of the keys that have failed an audit."""
         number = body.opening.round_number
         self._false_claim_count = count_false_claims(
-            self._false_claim_count, number, body.transfers, is_proven
+            self._false_claim_count, body.opening, body.transfers, is_proven
         )
         for update in body.updates:
             if update.replay and update.replay.is_contradicted:

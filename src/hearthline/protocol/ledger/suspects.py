@@ -33,13 +33,18 @@ def compute_suspect_quota(opening: RoundOpening, credit: int, false_claim_count:
 
 def count_false_claims(
     previous_count: int,
-    round_number: int,
+    opening: RoundOpening,
     transfers: Sequence[Transfer],
     is_proven: Callable[[PublicKey], bool],
 ) -> int:
-    """Return the recent failures of keys that had only claims, less releases to unproven keys."""
+    """Return the failures of keys that had only claims, less releases to unproven keys.
+
+    Only those count since `total_budget` lacks room: earlier cheaters show no present flood.
+    """
+    if _has_budget_room(opening):
+        return 0
     failures = [item for item in transfers if item.reason is TransferReason.AUDIT_FAILED]
-    failed_keys = {item.key for item in failures if item.audited_round < round_number}
+    failed_keys = {item.key for item in failures if item.audited_round < opening.round_number}
     failed_keys.difference_update(item.key for item in failures if item.forfeited)
     released_keys = {item.key for item in transfers if item.released and not is_proven(item.key)}
     count = previous_count + len(failed_keys) - len(released_keys)

@@ -269,7 +269,7 @@ def _settle_round(
         pool.progress.last_payout = workers.credible_amount + sum(rewards)
     transfers = _settle_awards(pool, round_, results, workers, sample_seed)
     pool.vesting.false_claim_count = count_false_claims(
-        pool.vesting.false_claim_count, round_.number, transfers, pool.established.is_proven
+        pool.vesting.false_claim_count, opening, transfers, pool.established.is_proven
     )
     refund_inputs, expired = RefundInputs(), {}
     if round_.abandon_reason is None:
