@@ -77,8 +77,10 @@ Without any expiry, a flood would fill `total_budget` long before its end, and i
 but only once audits have shown a flood. That count follows from the transfers, so `verify` repeats it. With only the credit's audits, showing a flood took so long
 that validators' pay during the pause cost honest keys 0.3%. Up to eight such audits therefore need no credit while room is short.
 
-The price: a period's [refunds](#refunds-for-claims) wait for all of its claims. A flood now delays them until its claims are audited or evicted, and no longer for at most 24 rounds.
-Their shares and samples are kept for as long. Refunding the other tiers first would end that, and is not built.
+The price was that a period's [refunds](#refunds-for-claims) waited for all of its claims, so a flood [delayed them indefinitely](bugs/flood-delays-claim-refunds.md). Suspect claims now have periods of their own.
+
+`python -m devtools.simulation.claim_attacks` runs random floods, part-time cheaters, absent validators and budgets against honest keys that fail tests and leave. It checks `verify`, conservation,
+that nothing vests without training, and that an honest key loses pay only to a flood that fills `total_budget`. It led to [one loss](bugs/earlier-cheaters-expire-claims.md).
 
 ## When the shard test cannot tell
 
@@ -102,11 +104,12 @@ While `total_budget` lacks room, up to eight are queued without credit.
 The claim of a key without other pay or a passed audit expires in two cases:
 
 - The ledger has over 50,000 claims. The oldest suspect ones go first.
-- It is suspect and older than `slot_retention_rounds`, `total_budget` has no room for a `round_reward`, and audits show a flood: recently,
+- It is suspect and older than `slot_retention_rounds`, `total_budget` has no room for a `round_reward`, and audits show a flood: since that room ended,
   eight more keys without pending pay have failed one than new keys had a claim released.
 
 `total_budget` keeps room for every claim: training pauses until audits or expiries free enough. If its rest does not cover a round's pending pay and claims, all of them fall by one factor.
 
 Once a round's claims have all been audited or have expired, it is priced again without the failed and expired updates, if those exceed 2%.
+Only the refunds of unvetted keys' failed tests wait for such claims, unless `total_budget` has lowered the round's rewards.
 The difference is refunded as pending pay, from the same source as released pay. For example, a round pays for 30 keys, and 30 honest newcomers
 and 60 copies have claims: each claim is a third of the full rate, and the honest keys are refunded the other two thirds.
