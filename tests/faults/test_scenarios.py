@@ -1,10 +1,7 @@
 """Whole pools under load and faults. The history checker and the convergence check judge them."""
 
-import os
 import shutil
-import sys
 
-import pytest
 from msgspec.structs import replace
 
 from devtools.faults.scenarios import (
@@ -17,11 +14,9 @@ from devtools.faults.scenarios import (
 from hearthline.bench.events import FaultInjected
 from hearthline.bench.history import read_history
 from hearthline.bench.runner import run_benchmark
+from tests.support.markers import requires_virtual_hosts
 
 PEAK = ("reveal_deadline", -0.3)
-requires_virtual_hosts = pytest.mark.skipif(
-    sys.platform != "linux" or os.geteuid() != 0, reason="virtual hosts need root on Linux"
-)
 
 
 def check_fault_groups(directory, coordinator_count, *fault_groups):

@@ -8,7 +8,8 @@ import pytest
 
 from devtools.faults.hosts import has_started, is_error_at_start
 from devtools.faults.scenarios import Step
-from tests.faults.test_scenarios import check_fault_groups, requires_virtual_hosts
+from tests.faults.test_scenarios import check_fault_groups
+from tests.support.markers import requires_virtual_hosts
 
 EIO_LINE = "OSError: [Errno 5] Input/output error: 'lock'\n"
 

@@ -19,10 +19,9 @@ from devtools.faults.namespaces import enter_namespace, isolate_thread
 from devtools.faults.network import CLIENTS, VirtualNetwork
 from devtools.faults.throttling import DiskQueue, set_disk_rate, throttle_reads, throttle_syncs
 from hearthline.pool.files import write_atomically
+from tests.support.markers import requires_virtual_hosts
 
-pytestmark = pytest.mark.skipif(
-    sys.platform != "linux" or os.geteuid() != 0, reason="virtual hosts need root on Linux"
-)
+pytestmark = requires_virtual_hosts
 
 
 def open_socket(network, name):

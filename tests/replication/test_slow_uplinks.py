@@ -1,9 +1,7 @@
 """Real etcd members in network namespaces, of which one has a slow or lossy uplink."""
 
 import asyncio
-import os
 import ssl
-import sys
 import time
 from contextlib import contextmanager
 from types import SimpleNamespace
@@ -21,10 +19,8 @@ from hearthline.coordinator.replication.supervisor import SLOW_UPLINK_REASON
 from hearthline.pool.config import EtcdConfig
 from tests.support.liveness import wait_until
 from tests.support.log_cluster import SECRET, LogCluster, run_log_node
+from tests.support.markers import requires_virtual_hosts
 
-needs_root = pytest.mark.skipif(
-    sys.platform != "linux" or os.geteuid() != 0, reason="virtual hosts need root on Linux"
-)
 FAULTS = {
     "slow": lambda network, name: network.slow_link(name, "up", 4000),
     "large packets": VirtualNetwork.drop_large_packets,
@@ -57,7 +53,7 @@ def run_networked_cluster(directory):
         cluster.erase_disk(name)
 
 
-@needs_root
+@requires_virtual_hosts
 @pytest.mark.parametrize("fault", FAULTS)
 def test_followers_keep_appending_when_the_uplink_of_the_leader_fails(tmp_path, fault):
     with run_networked_cluster(tmp_path) as (cluster, network):

@@ -172,7 +172,9 @@ class Scenario(_Section, frozen=True, kw_only=True):
         if self.launcher == DEFAULT_LAUNCHER and (self.needs_virtual_hosts or self.crash_silently):
             raise ValueError(
                 "sites, crash_silently and network, power, disk and clock faults need root, a "
-                'source checkout and launcher = "devtools.faults.hosts:open_virtual_hosts"'
+                'source checkout and launcher = "devtools.faults.hosts:open_virtual_hosts"; on '
+                "several machines, crash_silently and isolate need "
+                'launcher = "devtools.faults.dedicated:DedicatedMachineNodes"'
             )
         self.build_parameters()
 
