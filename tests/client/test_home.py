@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+from functools import partial
 from types import SimpleNamespace
 
 import msgspec
@@ -18,6 +19,8 @@ from hearthline.client.sessions import create_session
 from hearthline.client.wire import Publication
 from hearthline.protocol.crypto import derive_signing_key, get_public_key, sign_message
 from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.records import Phase
 from hearthline.service.relay import PublicationRelay
 from tests.support.simulation import open_machine
 
@@ -59,6 +62,11 @@ async def start_node(stack, coordinator, delay_s=0):
     PublicationRelay(coordinator).add_routes(application)
     port = await stack.enter_async_context(service.serve_application(application, "127.0.0.1:0"))
     return f"http://127.0.0.1:{port}"
+
+
+async def send_mean(delay_s, request):
+    await asyncio.sleep(delay_s)
+    return web.Response(body=b"mean")
 
 
 async def create_home(stack, nodes):
@@ -127,6 +135,28 @@ async def test_poll_at_a_silent_home_moves_to_another_site(stack, monkeypatch):
     home = await create_home(stack, nodes)
     home._nodes = nodes
     assert (await home.get_status(after_version=1)).version == 3
+
+
+@pytest.mark.parametrize(("overtime_s", "expected_home"), [(0, "1"), (30, "0")])
+async def test_poll_for_the_mean_of_a_late_round_waits_for_a_busy_home(
+    stack, monkeypatch, overtime_s, expected_home
+):
+    monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 0.1)
+    monkeypatch.setattr(home_module, "PUBLICATION_WAIT_MS", 1)
+    nodes, delays_s = [], (1 if overtime_s else 600, 0)
+    for index, delay_s in enumerate(delays_s):
+        application = service.create_application("test")
+        application.router.add_get("/v1/means/1", partial(send_mean, delay_s))
+        server = service.serve_application(application, "127.0.0.1:0")
+        port = await stack.enter_async_context(server)
+        nodes.append(StorageNode(str(index), f"http://127.0.0.1:{port}"))
+    home = await create_home(stack, nodes)
+    home.set_home("0")
+    home.latest_status = replace(open_machine().get_status(), phase=Phase.REVEAL)
+    home.opening = SimpleNamespace(parameters=Parameters())
+    home.get_pool_time_ms = lambda: home.latest_status.reveal_deadline_ms + 1000 * overtime_s
+    assert await home.wait_for_mean(1) == b"mean"
+    assert home.list_nodes()[0].name == expected_home
 
 
 async def test_poll_stays_open_at_its_home_during_an_outage(stack, monkeypatch):

@@ -27,6 +27,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Receipt, Reservation, Reveal, Slot
 from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status, WorkerStatement
+from hearthline.protocol.rounds.admission import compute_cutoff_ms
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.timing import ABANDON_TIMEOUT_S
@@ -35,6 +36,7 @@ MAX_FORWARDED_ITEMS_SIZE = 2**18
 
 # All workers reserve at once. Leaving a home that is only busy would add to every node's load.
 _QUEUE_DELAY_SHARE = 0.25
+_OVERTIME_SHARE = 0.5  # of a round's delay, which a home that fails late can add for its workers
 _WAIT_PER_DELAY = 4  # a home that answers late gets fewer polls
 _EARLY_POLL_SCALE = 0.25  # of `PUBLICATION_WAIT_MS`
 
@@ -129,9 +131,13 @@ class HomeClient(HomeTransport):
     ) -> bytes:
         """Return the round's unverified mean, packed or not. Refused if no node has one."""
         while True:
-            path, wait_ms = f"/v1/means/{round_number}?may_pack=1", self._choose_final_wait_ms()
             if data := await self.send_request(
-                path, bytes, wait_ms=wait_ms, has_fallback=True, body_started=body_started
+                f"/v1/means/{round_number}?may_pack=1",
+                bytes,
+                wait_ms=self._choose_final_wait_ms(),
+                queue_delay_s=self._compute_final_queue_delay_s(),
+                has_fallback=True,
+                body_started=body_started,
             ):
                 return data
 
@@ -141,9 +147,8 @@ class HomeClient(HomeTransport):
         response: _PublicationResponse = PublicationResponse(0, None, None)
         with contextlib.suppress(RefusedError):  # every node has failed
             while response.publication is None:
-                response = await self._fetch_publication(
-                    query, self._choose_final_wait_ms(), has_fallback=True
-                )
+                wait_ms, delay_s = self._choose_final_wait_ms(), self._compute_final_queue_delay_s()
+                response = await self._fetch_publication(query, wait_ms, delay_s, has_fallback=True)
         # A home has no result of an earlier or a skipped round.
         if response.publication is None or (worker := response.worker) is None:
             return await self._coordinator.wait_for_statement(round_number, key)
@@ -195,6 +200,17 @@ class HomeClient(HomeTransport):
         delay_s = max(0, deadline_ms - self.get_pool_time_ms()) / 1000 * _QUEUE_DELAY_SHARE
         return min(delay_s, ABANDON_TIMEOUT_S)
 
+    def _compute_final_queue_delay_s(self) -> float:
+        """Wait for a busy home in proportion to the time since the reveal deadline.
+
+        A late round indicates overload. The limit keeps the next reservation before its cutoff.
+        """
+        if self.latest_status is None or self.opening is None:
+            return 0.0
+        overtime_ms = max(0, self.get_pool_time_ms() - self.latest_status.reveal_deadline_ms)
+        limit_ms = _QUEUE_DELAY_SHARE * compute_cutoff_ms(self.opening.parameters)
+        return min(_OVERTIME_SHARE * overtime_ms, limit_ms, 1000 * ABANDON_TIMEOUT_S) / 1000
+
     def _choose_final_wait_ms(self) -> int:
         """A poll from before the reveal deadline ends soon after it, which shows a silent home."""
         deadline_ms = self.latest_status.reveal_deadline_ms if self.latest_status else 0
@@ -211,13 +227,19 @@ class HomeClient(HomeTransport):
         return min(max(0, deadline_ms - self.get_pool_time_ms()) + overtime_ms, MAX_WAIT_MS)
 
     async def _fetch_publication(
-        self, query: str, wait_ms: int, has_fallback: bool = False, timeout_scale: float = 1.0
+        self,
+        query: str,
+        wait_ms: int,
+        queue_delay_s: float = 0.0,
+        has_fallback: bool = False,
+        timeout_scale: float = 1.0,
     ) -> _PublicationResponse:
         path, send_ms = f"/v1/publication?{query}", get_monotonic_ms()
         response = await self.send_request(
             path,
             self._decode_publication,
             wait_ms=wait_ms,
+            queue_delay_s=queue_delay_s,
             has_fallback=has_fallback,
             timeout_scale=timeout_scale,
         )

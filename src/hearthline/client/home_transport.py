@@ -86,7 +86,8 @@ class _Polls:
     A worker that closed that connection would wait for a handshake at another node that is as busy.
     """
 
-    def __init__(self) -> None:
+    def __init__(self, queue_delay_s: float) -> None:
+        self._queue_delay_s = queue_delay_s  # extends the timeout of the first attempt
         self._nodes: dict[asyncio.Task[aiohttp.ClientResponse], StorageNode] = {}
 
     async def wait_for_response(
@@ -94,7 +95,7 @@ class _Polls:
     ) -> tuple[StorageNode, aiohttp.ClientResponse]:
         """Return the first response, to `poll` or to an earlier one, with its node."""
         self._nodes[latest := asyncio.create_task(poll)] = node
-        end_s = time.monotonic() + timeout_s
+        end_s, self._queue_delay_s = time.monotonic() + timeout_s + self._queue_delay_s, 0.0
         while True:
             done, _ = await asyncio.wait(
                 self._nodes, timeout=end_s - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
@@ -191,11 +192,12 @@ class HomeTransport:
         warning_s = time.monotonic() + REPORT_INTERVAL_S
         wait_end_s = time.monotonic() + wait_ms / 1000
         timeout_count = failure_count = 0
-        with contextlib.closing(_Polls()) if wait_ms else contextlib.nullcontext() as polls:
+        polls, delay_s = (_Polls(queue_delay_s), 0.0) if wait_ms else (None, queue_delay_s)
+        with contextlib.closing(polls) if polls else contextlib.nullcontext():
             while True:
                 node = self.list_nodes()[0]
                 factor = timeout_scale * 2 ** min(timeout_count, _MAX_DOUBLING_COUNT)
-                timeout_s = queue_delay_s + factor * NODE_TIMEOUT_S + 2 * self.overload_delay_s
+                timeout_s = delay_s + factor * NODE_TIMEOUT_S + 2 * self.overload_delay_s
                 wait_s = max(0.0, wait_end_s - time.monotonic())
                 try:
                     request = self._fetch_body(
