@@ -24,6 +24,7 @@ from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.placement import Placement
 from hearthline.protocol.records import Phase
 from hearthline.scheduler import Scheduler
+from hearthline.scheduler.late_sums import count_assignees
 from hearthline.validator.sums import list_sum_nodes
 from tests.support.committees import (
     finish_round,
@@ -36,6 +37,7 @@ from tests.support.committees import (
 from tests.support.simulation import (
     MANY_SUMS,
     VettedPool,
+    apply_entry,
     build_parameters,
     create_vetted_pool,
     open_machine,
@@ -175,6 +177,37 @@ def test_only_the_sums_of_a_failed_storage_node_are_recomputed(forgets):
     task_ids = [item.task_id for item in list_entries(pool, ReissueTask)]
     assert holders.keys().isdisjoint(task_ids[:split_count])  # splits of sums without a result
     assert {holders[task_id] for task_id in task_ids[split_count:]} == {("storage-0",)}
+
+
+def test_range_sum_that_no_join_node_has_copied_is_recomputed_before_a_task_timeout():
+    def lose_first_range_sum(entry):
+        is_range = isinstance(entry, SumEntry) and entry.message.body.start
+        if is_range and not pool.down_storage_nodes:
+            pool.down_storage_nodes.update(entry.blob.holders)
+        return isinstance(entry, CloseWave)
+
+    spec = replace(world.SPEC, layout=(TensorSpec("adapter", (1_100_000,)),))
+    pool = VettedPool(20, build_parameters(merge_fan_in=2), spec=spec)
+    pool.is_entry_lost = lose_first_range_sum
+    pool.start_round(WORKERS[:200])
+    timeline_ms = finish_round(pool).diagnostics.timeline_ms
+    assert pool.down_storage_nodes and list_entries(pool, ReissueTask)
+    delay_ms = timeline_ms["merged"] - timeline_ms["ranges_summed"]
+    assert delay_ms < pool.machine.parameters.task_timeout_ms
+
+
+def test_lost_sum_that_had_been_split_gets_further_assignees():
+    pool = create_vetted_pool(20, merge_fan_in=2)
+    pool.start_round(WORKERS[:200])
+    machine, attempt = pool.machine, pool.machine.committees.attempt
+    run_until(pool, lambda: any(item.is_splittable for item in attempt.merge.levels[0]))
+    task = next(item for item in attempt.merge.levels[0] if item.is_splittable)
+    apply_entry(machine, ReissueTask(1, task.task_id))
+    run_until(pool, lambda: not task.is_open)
+    assert task.entry and task.splits
+    apply_entry(machine, ReissueTask(1, task.task_id))
+    assert count_assignees(task, silent_validators=task.awaited, is_urgent=True) == 1
+    finish_round(pool)
 
 
 def test_each_join_node_in_turn_gets_all_sums_of_a_stalled_round():

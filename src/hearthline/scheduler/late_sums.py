@@ -34,7 +34,7 @@ def estimate_sum_ms(task: Sum) -> int:
 def count_assignees(task: Sum, silent_validators: Set[int], is_urgent: bool) -> int:
     """Return the further draws that `task` needs. `is_urgent` holds from the last wave on."""
     assigner, limit = task.assigner, task.registry.parameters.committee_size
-    if task.splits:
+    if task.splits and task.entry is None:  # no split competes with the repetition of a lost sum
         return 0
     if task.terms and (not task.awaited or task.registry.clock_ms >= _compute_late_ms(task)):
         return min(limit, assigner.standby_count * (task.draw_count + 1) // 2 + 1)

@@ -9,6 +9,7 @@ from hearthline.protocol.committees.sums import Sum, SumTerm
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.machine import StateMachine
 from hearthline.scheduler.late_sums import estimate_sum_ms
+from hearthline.timing import LOG_TIMEOUT_S
 
 STALL_TIMEOUT_COUNT = 4  # without any answer, after which inputs on healthy nodes count as lost
 
@@ -78,11 +79,13 @@ class LossDetector:
             for task in attempt.assigner.stored.get(name, ())
             if self._is_lost(task)
         ]
-        # The nodes that join the sums have usually copied them already.
+        # The nodes that join the sums have usually copied them already, and then need no validator.
+        progress_ms = attempt.assigner.progress_ms
+        join_ms = 1000 * LOG_TIMEOUT_S + 4 * attempt.context.download_ms
         is_mean_late = (
             bool(lost and merge.inputs.total_weight)
-            and (merge.mean is None or self._has_failed(merge.mean, attempt.assigner.progress_ms))
-            and self._is_stalled(attempt, [], 1)
+            and (merge.mean is None or self._has_failed(merge.mean, progress_ms))
+            and attempt.context.registry.clock_ms >= progress_ms + join_ms
         )
         return [
             task
