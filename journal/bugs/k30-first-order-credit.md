@@ -55,3 +55,24 @@ More held-out batches help, but use that text up. I tried two estimates that do 
 Both are far worse, so nothing changed. I had expected training rows to be a free sample of the same text. More of them do not help, so their error is a bias.
 Probably the unused sequences share their documents with the held-out batches, and a late update's effect depends on the documents; I did not isolate that.
 Credit met 0.7 in all four rounds here, but the test still fails.
+
+## Other estimates from the same evaluations
+
+I tried to remove noise from the same 16 batches, and to add what a round already knows. 24 full shards in rounds 30-33, on a dictionary and on Python code (seeds 8801 and 8802).
+The true effect is the first-order gain on 2,048 unused sequences. The weights were set in advance.
+
+| Estimate | Mean of the eight rounds | Lowest |
+|---|---|---|
+| Credit | 0.64 | 0.33 |
+| Each row's gradient clipped to the median norm; or normalized | 0.63; 0.60 | 0.27; 0.28 |
+| The median of the batches' gains | 0.56 | 0.15 |
+| Half of each row, from twice as many rows | 0.65 | 0.45 |
+| The gradient halved along the 2 or 8 main directions of its noise | 0.62; 0.61 | 0.29 |
+| Each coordinate shrunk by its variance among the batches | 0.64 | 0.33 |
+| The gains shrunk by their covariance among the rows | 0.64 | 0.37 |
+| Plus half of the previous round's gradient; or of the mean of four | 0.61; 0.62 | 0.29; 0.40 |
+| Plus a fifth, in standard deviations, of the gain on the own rows; or of the product with the other updates | 0.66; 0.66 | 0.45; 0.35 |
+| Minus a fifth of the divergence | 0.63 | 0.33 |
+
+None reaches 0.7, and no gain exceeds the variation between rounds, so nothing changed. I had expected a few rows with large gradients to cause the error, but clipping them gains nothing.
+The reference is itself inexact: its two halves of 1,024 sequences correlate by only 0.54 (0.21-0.78). So even twice the round's sample does not rank late updates reliably.
