@@ -40,6 +40,7 @@ from hearthline.model.tuning import (
     choose_scale_exponent,
     draw_trial_rows,
     fit_update_rms,
+    is_new_task,
     measure_sequence_time_s,
     tune_training,
 )
@@ -79,6 +80,7 @@ _MIN_DECLARED_SEQUENCE_COUNT = 24  # per trial; together, they give the spread w
 _ROUNDING_SEQUENCE_COUNT = 4
 _TIMED_PASS_COUNT = 2
 _MAX_TRIAL_DIVERGENCE = 2 * LOSS_SCALE  # beyond this, training has diverged
+_MAX_NEW_TASK_DIVERGENCE = 20 * LOSS_SCALE  # its first update must replace the model's answers
 _BACKOFF_FACTOR = 1 / 3  # of a tuned rate whose trials diverged
 _MAX_BACKOFF_COUNT = 4
 _TYPICAL_MAX_GRADIENT = 4096  # in int16 units; the rest of the range is for later rounds
@@ -98,6 +100,7 @@ class Calibration(NamedTuple):
     gradient_time_s: float  # of one sequence, likewise
     training_time_ms: int  # for a whole shard's update file, likewise
     network: Network
+    is_new_task: bool
 
 
 def _build_spec(
@@ -211,6 +214,7 @@ def _measure_reference(
     declared_count: int,
     adapter: Adapter,
     tokens: Tokens,
+    max_divergence: int,
 ) -> Reference:
     """Train and measure trial updates on disjoint rows of `tokens`."""
     spec, count = network.spec, procedure.shard_sequence_count
@@ -232,7 +236,7 @@ def _measure_reference(
     unlimited = Reference(
         max_update_norm=2**53,
         gain=1,
-        divergence=_MAX_TRIAL_DIVERGENCE,
+        divergence=max_divergence,
         rounding_error=math.ceil(rounding_error * LOSS_SCALE),
         gradient_exponent=-math.frexp(float(np.abs(gradient).max()) / _TYPICAL_MAX_GRADIENT)[1],
     )
@@ -244,11 +248,11 @@ def _measure_reference(
     ]
     samples = [(jobs.wait_for_result(measurement), count) for measurement in measurements]
     reference = summarize_samples(unlimited, samples)
-    if reference.divergence >= _MAX_TRIAL_DIVERGENCE or reference.max_update_norm <= 1:
+    if reference.divergence >= max_divergence or reference.max_update_norm <= 1:
         raise _DivergedError(
             f"trial training at learning_rate {procedure.learning_rate} changes the predictions "
             f"by {reference.divergence / LOSS_SCALE:.3g} nats, expected more than 0 and less than "
-            f"{_MAX_TRIAL_DIVERGENCE / LOSS_SCALE:g}; set another learning_rate"
+            f"{max_divergence / LOSS_SCALE:g}; set another learning_rate"
         )
     # Each trial has its own preconditioner and slice, as each round does. A round can exceed the
     # trials by as much as they differ.
@@ -294,6 +298,8 @@ def _build_configuration(
     trial, shard_count = _shorten_procedure(spec, procedure), procedure.shard_sequence_count
     declared_count = _count_declared_rows(trial.shard_sequence_count, shard_count)
     trial_token_count = _estimate_trial_tokens(network, trial, declared_count, training_tokens)
+    is_new = is_new_task(network, adapter, training_tokens, parameters.training)
+    max_divergence = _MAX_NEW_TASK_DIVERGENCE if is_new else _MAX_TRIAL_DIVERGENCE
 
     def report_tokens(token_count: int, elapsed_s: float) -> None:
         report_progress(min(1.0, _TRIAL_TOKEN_SHARE * token_count / trial_token_count), elapsed_s)
@@ -306,7 +312,7 @@ def _build_configuration(
     with start_jobs(network, _TRIAL_COUNT + 1, report_tokens) as jobs:
         answers = jobs.submit_job(compute_answers)
         reference = _measure_reference(
-            network, jobs, trial, declared_count, adapter, training_tokens
+            network, jobs, trial, declared_count, adapter, training_tokens, max_divergence
         )
         reference = replace(
             reference,
@@ -435,4 +441,5 @@ def calibrate_model(
         gradient_time_s=gradient_time_s,
         training_time_ms=math.ceil(1000 * gradient_time_s * gradient_count),
         network=network,
+        is_new_task=is_new_task(network, adapter, training_tokens, training),
     )

@@ -38,6 +38,8 @@ _TARGET_DIVERGENCE = 0.1  # in nats per token; near the best rate on three model
 # Above this loss, the target grows in proportion: new labels or formats have far to move, and
 # their first steps would otherwise set too low a rate for the rest (journal/small-pool.md).
 _MAX_TYPICAL_LOSS = 3.0
+_MIN_NEW_TASK_LOSS = 6.0
+_NEW_TASK_RATE_FACTOR = 3.0  # over the searched rate, which suits only the first steps
 
 
 def draw_trial_rows(tokens: Tokens) -> Tokens:
@@ -55,6 +57,18 @@ def measure_sequence_time_s(network: Network, adapter: Adapter, tokens: Tokens) 
         for rows in passes:
             network.compute_gradient(adapter, rows)
         return max(1e-6, time.thread_time() - start_s) / sum(map(len, passes))
+
+
+def is_new_task(network: Network, adapter: Adapter, tokens: Tokens, config: TrainingConfig) -> bool:
+    """Return whether `tokens` have prompts, and answers that the model cannot guess yet.
+
+    Such a job needs a few long steps. Open training gets none: only its limits keep poison out.
+    """
+    if config.mode == "open" or split_tokens(tokens)[1][:, 1:].all():
+        return False
+    with use_reproducible_kernels():
+        loss = network.compute_loss(adapter, draw_trial_rows(tokens)[:_TRIAL_SEQUENCE_COUNT])
+    return loss > _MIN_NEW_TASK_LOSS * LOSS_SCALE
 
 
 def choose_scale_exponent(config: TrainingConfig) -> int:
@@ -133,6 +147,8 @@ def tune_training(
     # More steps carry an update further, so a long shard needs shorter ones.
     rate_share = min(1.0, _FULL_RATE_SHARD_SIZE / shard_size) ** 0.25
     with limit_thread_count(count_pass_threads(network)):
+        if is_new_task(network, adapter, tokens, parameters.training):
+            rate_share *= _NEW_TASK_RATE_FACTOR
         rate = float(f"{rate_share * search_learning_rate(network, adapter, rows):.2g}")
     if options.learning_rate and options.learning_rate > _MAX_RATE_RATIO * rate:
         raise HearthlineError(

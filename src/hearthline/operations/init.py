@@ -22,6 +22,8 @@ from hearthline.operations.base_model import count_parameters, locate_model, sto
 from hearthline.operations.pace_defaults import (
     compute_unextended_shard_limit,
     describe_extended_window,
+    drop_extra_evidence,
+    fit_new_task_steps,
     fit_replay_time,
     fit_windows,
     has_exact_commit_window,
@@ -416,6 +418,10 @@ class _JobBuilder:
             limit_shard_size=limit_shard_size,
         )
         parameters = result.configuration.parameters
+        if not result.network.is_small:
+            parameters = drop_extra_evidence(parameters, validator_count, fixed_names)
+        if result.is_new_task:
+            parameters = fit_new_task_steps(parameters, fixed_names)
         parameters = _fit_evaluation_time(parameters, result.evaluation_time_ms, fixed_names)
         window_ms = choose_commit_window_ms(
             parameters.commit_window_ms,

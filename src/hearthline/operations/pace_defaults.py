@@ -16,6 +16,7 @@ from hearthline.protocol.rounds.admission import compute_cutoff_ms
 # Of a gradient's time: a replay costs 1.15, and the rest is for load and for earlier audits.
 REPLAY_TIME_FACTOR = 1.6
 
+_NEW_TASK_STEPS = (1000, 1500, 2000)
 _WINDOW_TIME_FACTOR = 4  # how much slower than this machine a small pool's worker may be
 _MIN_COMMIT_WINDOW_MS, _MIN_REVEAL_WINDOW_MS = 60_000, 30_000
 # An uplink that a shortened reveal window still admits, and one for which a window is lengthened.
@@ -81,6 +82,35 @@ def fit_windows(
             reveal_ms = min(reveal_ms, max(_MIN_REVEAL_WINDOW_MS, slow_ms))
         reveal_ms = max(reveal_ms, typical_ms)
     return replace(parameters, commit_window_ms=commit_ms, reveal_window_ms=reveal_ms)
+
+
+def fit_new_task_steps(parameters: Parameters, fixed_names: Collection[str]) -> Parameters:
+    """Replace momentum by longer steps. It would repeat the first update, which is a format's."""
+    if "momentum" in fixed_names or "step_candidates" in fixed_names:
+        return parameters
+    return replace(parameters, momentum=0, step_candidates=_NEW_TASK_STEPS)
+
+
+def reset_new_task_steps(parameters: Parameters) -> Parameters:
+    """Undo `fit_new_task_steps` for a further job."""
+    if (parameters.momentum, parameters.step_candidates) != (0, _NEW_TASK_STEPS):
+        return parameters
+    defaults = Parameters()
+    return replace(parameters, momentum=defaults.momentum, step_candidates=defaults.step_candidates)
+
+
+def drop_extra_evidence(
+    parameters: Parameters, validator_count: int, fixed_names: Collection[str]
+) -> Parameters:
+    """Screen a small pool's updates like a full pool's, since their replays override the tests."""
+    is_small = validator_count > 0 and is_small_pool(parameters, validator_count)
+    if (
+        not is_small
+        or parameters.training.mode == "open"
+        or "extra_evidence_percent" in fixed_names
+    ):
+        return parameters
+    return replace(parameters, scoring=replace(parameters.scoring, extra_evidence_percent=0))
 
 
 def compute_extended_window_ms(

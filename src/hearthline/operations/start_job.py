@@ -24,6 +24,7 @@ from hearthline.operations.administration import (
 from hearthline.operations.base_model import locate_model
 from hearthline.operations.connection import PoolClients, archive_directory, connect_operator
 from hearthline.operations.init import JobRequest, build_job, list_changed_names
+from hearthline.operations.pace_defaults import reset_new_task_steps
 from hearthline.pool import directory as layout
 from hearthline.pool import files, segments
 from hearthline.pool.config_editing import (
@@ -54,6 +55,7 @@ _RESET_NAMES = (
     "replays_per_validator",
     "target_loss",
     "gradient_batch_count",
+    "extra_evidence_percent",
     "shard_sequence_count",
     "training_batch_size",
     "learning_rate",
@@ -270,7 +272,7 @@ def reset_parameters(
     has_exact_windows = not current.sequence_replay_us
     names = _RESET_NAMES if has_exact_windows else (*_RESET_NAMES, *_WINDOW_NAMES)
     parameters = override_parameters(
-        current, [*_list_assignments(Parameters(), names), *assignments]
+        reset_new_task_steps(current), [*_list_assignments(Parameters(), names), *assignments]
     )
     fixed_names = {*list_changed_names(parameters), *list_assigned_names(assignments), *_PAY_NAMES}
     return parameters, fixed_names.union(_WINDOW_NAMES if has_exact_windows else ())

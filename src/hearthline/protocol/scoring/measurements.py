@@ -66,6 +66,12 @@ class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fi
             "Evaluations per validator for gradients and screening; limits newcomers.", 8, 10**6
         ),
     ] = 32
+    extra_evidence_percent: Annotated[
+        int,
+        describe_setting(
+            "Share of evaluation_budget for screening beyond that of a full pool.", 0, 100
+        ),
+    ] = 62
     gradient_batch_count: Annotated[
         int,
         describe_setting(

@@ -73,9 +73,6 @@ class _UpdateCosts(NamedTuple):
     row_tokens: int  # for checking one row
     floor: int  # the smallest slice and row check
     target: int  # one whole row, and a slice of two thirds of a sequence
-    # Work on an update can delay the round. It gets more than this share of the budget only as far
-    # as `target` needs it.
-    budget_percent: int
 
 
 def _count_committees(parameters: Parameters, validator_count: int, task_count: int) -> int:
@@ -89,7 +86,6 @@ def _compute_update_costs(spec: ModelSpec) -> _UpdateCosts:
         row_tokens,
         _MIN_SLICE_TOKEN_COUNT + row_tokens,
         row_tokens + max(_MIN_SLICE_TOKEN_COUNT, 2 * spec.sequence_length // 3),
-        budget_percent=62,
     )
 
 
@@ -159,7 +155,7 @@ def plan_evidence(
     Beyond `target`, the share of an unscreened update is saved instead of spent on the others.
     """
     config, length = parameters.scoring, spec.sequence_length
-    row_tokens, floor, target, budget_percent = _compute_update_costs(spec)
+    row_tokens, floor, target = _compute_update_costs(spec)
     validator_count = max(1, validator_count)
     batch_count = compute_gradient_batch_count(spec, parameters, validator_count)
     gradient_tokens = GRADIENT_PASS_COST * spec.batch_token_count
@@ -169,7 +165,7 @@ def plan_evidence(
     seat_count = max(
         1, count_validator_tasks(parameters, validator_count, screened_count + unscreened_count)
     )
-    share = max(budget * budget_percent // (100 * seat_count), target)
+    share = max(budget * config.extra_evidence_percent // (100 * seat_count), target)
     share = max(floor, min(share, (budget - gradient_tokens) // update_count))
     slice_share = share * 2 * length // (2 * length + 3 * row_tokens)  # as in `target`
     slice_share = min(_MAX_SLICE_TOKEN_COUNT, slice_share, _MIN_SLICE_TOKEN_COUNT + share - floor)
