@@ -38,6 +38,8 @@ def test_skipping_keeps_the_loss_the_gradient_and_the_row_gains(monkeypatch):
         )
 
     assert network.spec.skips_redundant_positions
+    assert network.compute_position_share(tokens) < 0.6
+    assert network.compute_position_share(tiny.batch) == 1
     results = measure_results()
     monkeypatch.setattr(network, "spec", replace(network.spec, skips_redundant_positions=False))
     for actual, expected in zip(results, measure_results(), strict=True):

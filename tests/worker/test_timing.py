@@ -42,3 +42,11 @@ def test_round_with_slow_steps_does_not_make_the_next_commit_late():
         now_s = file_start_s + file_time_ratio * (file_start_s - start_s)
         budget.finish_file(file_start_s)
         assert now_s - start_s <= available_s
+
+
+def test_first_file_fits_although_the_steps_share_long_prompts():
+    budget = TimeBudget(lambda: 0.0)
+    budget.expect_shorter_steps(position_share=0.25)
+    assert 80 < (1 + 4) * budget.start_round(100) < 100
+    budget.expect_second_training()
+    assert 80 < (1 + 4 + 1) * budget.start_round(100) < 100

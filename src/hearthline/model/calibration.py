@@ -408,11 +408,12 @@ def calibrate_model(
     network = Network(spec, base_directory)
     adapter = _build_initial_adapter(spec, np.random.default_rng(0))
     check_network(network, training_tokens, expected_logits)
-    is_skipping = can_skip_positions(network, training_tokens)
-    spec = network.spec = replace(spec, skips_redundant_positions=is_skipping)
     sequence_time_ms = 1000 * _measure_sequence_time_s(network, adapter, evaluation_tokens)
     evaluation_time_ms = math.ceil(sequence_time_ms * spec.batch_sequence_count)
     gradient_time_s = measure_sequence_time_s(network, adapter, draw_trial_rows(training_tokens))
+    # Set after the timings: declared gains and screening share no prefixes.
+    is_skipping = can_skip_positions(network, training_tokens)
+    spec = network.spec = replace(spec, skips_redundant_positions=is_skipping)
     max_size = limit_shard_size(spec, evaluation_time_ms, gradient_time_s)
     training = tune_training(
         network,

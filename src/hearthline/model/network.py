@@ -243,9 +243,9 @@ class Network:
 
         Without `shares_prefixes`, each sequence keeps its own states and their gradients.
         """
-        ids, is_target = split_tokens(tokens[:, 1:])
-        if not self.spec.skips_redundant_positions or is_target.all() or not is_target.any():
+        if not self._skips_positions(tokens):
             return compute_token_losses(self.compute_logits(factors, tokens), tokens)
+        ids, is_target = split_tokens(tokens[:, 1:])
         mask = torch.tensor(np.pad(is_target, ((0, 0), (0, 1))), device=self.device)
         positions = [find_distinct_positions(tokens, self.device)] if shares_prefixes else []
         with contextlib.ExitStack() as stack:
@@ -258,6 +258,17 @@ class Network:
         targets = torch.tensor(ids[is_target, None], dtype=torch.int64, device=self.device)
         losses: Tensor = TokenLosses.apply(logits, targets)  # type: ignore[no-untyped-call]
         return losses
+
+    def compute_position_share(self, tokens: Tokens) -> float:
+        """Return the share of the positions of `tokens` that `compute_losses` computes."""
+        rows = trim_padding(self.split_passes(tokens)[0])
+        if not self._skips_positions(rows):
+            return 1.0
+        return len(find_distinct_positions(rows, self.device).indexes) / rows.size
+
+    def _skips_positions(self, tokens: Tokens) -> bool:
+        is_target = split_tokens(tokens[:, 1:])[1]
+        return self.spec.skips_redundant_positions and 0 < int(is_target.sum()) < is_target.size
 
     def clear_factors(self) -> None:
         """Drop the references to the adapter of the last pass."""

@@ -167,13 +167,14 @@ async def _measure_training(
     )
     window_ms, step_size = parameters.commit_window_ms, procedure.training_batch_size
     time_left_s = window_ms / 1000 - compute_commit_margin_s(window_ms)
-    time_left_s -= job.budget.estimate_work_s(sequence_s * count_public_sequences(procedure), 0)
+    setup_s = sequence_s * count_public_sequences(procedure)
+    time_left_s -= job.budget.estimate_work_s(setup_s, 0)
     step_count = max(0, int(time_left_s / job.budget.estimate_work_s(0, sequence_s * step_size)))
     result.trained_sequence_count = count = min(result.shard_sequence_count, step_count * step_size)
     result.is_exact, result.memory_size = job.builder.is_exact, psutil.Process().memory_info().rss
     if not result.is_round_measured:
-        gradient_count = count_public_sequences(procedure) + 2 * result.shard_sequence_count
-        result.round_s = estimate_first_round_s(parameters, gradient_count * sequence_s)
+        work_s = job.budget.estimate_work_s(setup_s, sequence_s * result.shard_sequence_count)
+        result.round_s = estimate_first_round_s(parameters, work_s)
     if count < min(MIN_SEQUENCE_COUNT, result.shard_sequence_count):
         result.problems.append(
             f"it trains {count} sequences in a window; an update needs {MIN_SEQUENCE_COUNT}"

@@ -57,6 +57,7 @@ class WorkerJob:
         )
         self.budget = TimeBudget()
         self.is_loaded = False
+        self._training_batch_size = parameters.training.training_batch_size
         self._options = (home, cache_directory, device)
 
     def create_successor(self, job: Job, parameters: Parameters) -> "WorkerJob":
@@ -78,6 +79,8 @@ class WorkerJob:
         with explain_job_errors(self.job):
             await asyncio.to_thread(check_memory, directory)
             network = await asyncio.to_thread(Network, spec, directory, device=device)
+        batch = (await self.assets.fetch_evaluation_tokens())[: self._training_batch_size]
+        self.budget.expect_shorter_steps(network.compute_position_share(batch))
         self.builder, self.is_loaded = UpdateBuilder(network), True
 
     async def check_machine(self, parameters: Parameters, coordinator: CoordinatorClient) -> None:

@@ -39,12 +39,16 @@ class TimeBudget:
 
     def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
         self._clock = clock
-        self._file_time_ratio = _MIN_FILE_TIME_RATIO
+        self._file_time_ratio = self._first_file_time_ratio = _MIN_FILE_TIME_RATIO
         self._steps_start_s = clock()
+
+    def expect_shorter_steps(self, position_share: float) -> None:
+        """Allow for steps that compute only `position_share` of the file's token positions."""
+        self._file_time_ratio = self._first_file_time_ratio = _MIN_FILE_TIME_RATIO / position_share
 
     def expect_second_training(self) -> None:
         """Allow for a machine that repeats the training before it builds the file."""
-        self._file_time_ratio = _MIN_FILE_TIME_RATIO + 1
+        self._file_time_ratio = self._first_file_time_ratio + 1
 
     def estimate_work_s(self, setup_s: float, steps_s: float) -> float:
         """Return the time to reserve for the setup, steps that take `steps_s`, and their file."""
