@@ -90,3 +90,8 @@ while the mean machine was 38-72% busy. A worker now stays with a node that says
 3. **100,000 workers** are limited by the coordinators' single loop.
 4. **40 MB updates** are limited by a storage loop's 150 MB/s on these tunnels. The changes against duplicates have not run on several machines, nor has the full 4,000.
 5. **`plan`** predicts 6.1, 19 and 15 s for the first client of the storm, the many workers and the eighth of the real size. They took 13-15, 44 and 42 s. Its rates need a fit to the final design.
+
+## Process priorities
+
+**Question.** Do the busiest machines delay the seal because their validators take CPU time from the storage node? Only machines with four cores of their own, unequal processors
+and tunnels show that tail. Two pools of a quarter of the storm run two rounds each without a crash, and the validators' niceness is 10 in round 1 of one pool and round 2 of the other.
