@@ -94,4 +94,16 @@ while the mean machine was 38-72% busy. A worker now stays with a node that says
 ## Process priorities
 
 **Question.** Do the busiest machines delay the seal because their validators take CPU time from the storage node? Only machines with four cores of their own, unequal processors
-and tunnels show that tail. Two pools of a quarter of the storm run two rounds each without a crash, and the validators' niceness is 10 in round 1 of one pool and round 2 of the other.
+and tunnels show that tail. Two sets of 27 machines each ran a quarter of the storm (4,850 workers) twice, without a crash, on the code of 53f9c8e0.
+
+| Machines | Variant | Seal, s | Burst acknowledged: p99, s | Refused | 99% hold the model, s |
+|---|---|---|---|---|---|
+| B | Equal priorities | 4.2 | 3.8 | 1 | 9.8 |
+| B | Storage at niceness -10 | 1.0 | 1.5 | 0 | 6.1 |
+| A | Validators at niceness 10 | 1.5 | 2.1 | 0 | 7.9 |
+| A | Storage at -10, with two processes per host | 2.3 | 2.5 | 30 | 7.6 |
+
+**Yes.** With equal priorities, one node on a saturated machine had nearly all the slow reveals. Each variant ran once, so only the direction is certain. The scenarios now set `storage_niceness`.
+Lowering the validators instead also slows their step vote against the workers. A second process per host was worse: the limit is the slowest machine's four cores, and it adds work there.
+
+My first plan was a plain `nice`, which would have done nothing: Linux's autogroups divide CPU time between sessions first, and each role has its own session.

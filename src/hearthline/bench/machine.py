@@ -129,6 +129,8 @@ class _Machine:
             self._nodes.start_coordinator(name, data_directory=data_directory / name)
         for name in [config.storage[index].name for index in self._share.storage_nodes]:
             self._nodes.start_storage(name, data_directory=data_directory / name)
+            if niceness := self._plan.scenario.placement.storage_niceness:
+                self._nodes.set_session_niceness(name, niceness)
 
     def _start_clients(self, round_number: int) -> None:
         if round_number and (self._share.generators or self._share.probes):

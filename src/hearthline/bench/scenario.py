@@ -105,6 +105,9 @@ class PlacementOptions(_Section, frozen=True, kw_only=True):
     validator_machines: NonNegative = 0  # this many further machines run all the validators
     generators_per_machine: Positive | None = None  # None: one per core of the preparing machine
     threads_per_validator: Positive = 1
+    # Below 0, storage nodes get CPU time before the validators of their machine, which shortens the
+    # seal. It needs root, so set it for machines that run nothing else (journal/scale-runs.md).
+    storage_niceness: Annotated[int, Meta(ge=-20, le=0)] = 0
     probe_count: Positive = 3
     base_port: Annotated[int, Meta(ge=1024, le=15_000)] = 12_000
 

@@ -79,6 +79,10 @@ class ProcessGroup:
         self._specs[name] = (self._get_server(uses_torch, session_name), spec)
         self.restart_node(name)
 
+    def set_session_niceness(self, name: str, niceness: int) -> None:
+        """Set the CPU share of node `name`'s session against other sessions. Linux only."""
+        Path(f"/proc/{self._pids[name]}/autogroup").write_text(str(niceness))
+
     def restart_node(self, name: str) -> None:
         """Kill node `name` if it is running, and start it with its last arguments."""
         self.kill_node(name)
