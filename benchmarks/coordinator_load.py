@@ -9,6 +9,7 @@ The pool's secret is a public constant, so use a private network.
 import argparse
 import asyncio
 import json
+import os
 import tempfile
 from collections import Counter
 from contextlib import suppress
@@ -142,6 +143,10 @@ class Machine:
         status = await synthetic.wait_for_status(
             client, lambda item: (item.round_number, item.phase) == (options.rounds, Phase.REVEAL)
         )
+        if options.loop_cores:
+            await asyncio.sleep(options.reveal_window_s / 4)
+            for config in self.coordinators:
+                os.sched_setaffinity(self.processes.get_pid(config.name), options.loop_cores)
         fault_ms = status.reveal_deadline_ms - 1000 * options.fault_lead_s
         await asyncio.sleep((fault_ms - client.get_pool_time_ms()) / 1000 - 2)
         names = list(self.cluster.urls)
@@ -273,6 +278,12 @@ def parse_options():
     run.add_argument("--hosted-workers", action="store_true", help="they need no connections")
     run.add_argument("--time-interfaces", action="store_true", help="at the end, on one machine")
     run.add_argument("--silent-crash", action="store_true", help="pause the crashing coordinators")
+    run.add_argument(
+        "--loop-cores",
+        type=lambda text: list(map(int, text.split(","))),
+        help="which all coordinators' event loops share in the last burst. On one "
+        "machine, the scripted nodes otherwise saturate first, and send fewer calls than real ones",
+    )
     for name, default, description in (
         ("machine-index", 0, "of this machine in --hosts"),
         ("base-port", 7400, "with several hosts, the first of consecutive ports"),

@@ -36,6 +36,7 @@ from hearthline.storage.ingress import Ingress
 from hearthline.storage.log_archive import LogArchiveService
 from hearthline.storage.round_file import RoundFile
 from hearthline.storage.store import BlobStore
+from hearthline.timing import CHECK_INTERVAL_S
 from tests.support import synthetic_pool as synthetic
 
 BURST_SHARE = 0.7  # of the reveals, at a rising rate in the last quarter of the window
@@ -80,6 +81,12 @@ async def run_storage(pool, context, run_hosted_workers):
         outcome.raise_refusal()
         return outcome.receipt
 
+    async def record_contacts():
+        """Stand for the peers' answers. A node without them takes a failover for its own outage."""
+        while True:
+            heartbeats.planner.record_contact()
+            await asyncio.sleep(CHECK_INTERVAL_S)
+
     async def log_models():
         for number in itertools.count(1):
             await context.wait_for_seeds(number)
@@ -99,6 +106,7 @@ async def run_storage(pool, context, run_hosted_workers):
         await context.wait_for_status()
         tasks.create_task(ingress.advance_read_time())
         tasks.create_task(heartbeats.send_heartbeats())
+        tasks.create_task(record_contacts())
         tasks.create_task(run_hosted_workers(context, log_reveal))
         if context.name in [node.name for node in pool.config.storage[:JOINING_NODE_COUNT]]:
             tasks.create_task(log_models())
