@@ -1,7 +1,9 @@
 import asyncio
 from collections import Counter
 
-from hearthline.coordinator.concurrency import Waiters
+import pytest
+
+from hearthline.coordinator.concurrency import Pacer, Waiters, WeightedSemaphore
 from hearthline.protocol.errors import RefusedError
 from hearthline.service.admission import AdmissionQueue
 
@@ -39,3 +41,35 @@ async def test_notified_waiters_resume_gradually():
     polls = [waiters.wait_for_topic("status") for _ in range(100)]
     iterations = await record_iterations(polls, waiters.notify_all)
     assert (max(Counter(iterations).values()), waiters.waiter_count) == (8, 0)
+
+
+async def test_weighted_semaphore_admits_whole_weights_in_order():
+    semaphore, admitted, releases = WeightedSemaphore(4), [], [asyncio.Event() for _ in range(5)]
+
+    async def hold_weight(index):
+        async with semaphore.hold_weight(3):
+            admitted.append(index)
+            await releases[index].wait()
+
+    tasks = [asyncio.create_task(hold_weight(index)) for index in range(5)]
+    await asyncio.sleep(0)
+    assert admitted == [0, 1] and semaphore.is_locked
+    tasks[2].cancel()  # while it is queued
+    releases[0].set()
+    await asyncio.sleep(0)
+    tasks[3].cancel()  # after its admission, but before it has resumed
+    releases[4].set()
+    await tasks[4]
+    releases[1].set()
+    await tasks[1]
+    assert admitted == [0, 1, 4]
+    async with semaphore.hold_weight(3):
+        assert not semaphore.is_locked
+
+
+def test_pacer_delays_only_a_burst_and_bounds_the_delay(monkeypatch):
+    pacer, times_s = Pacer(rate_per_s=10), iter([0, 0, 0, 0, 0, 1, 2])
+    monkeypatch.setattr("time.monotonic", lambda: next(times_s))
+    delays_s = [pacer.reserve_delay_s(max_delay_s=0.25) for _ in range(7)]
+    monkeypatch.undo()
+    assert delays_s == pytest.approx([0, 0.1, 0.2, 0.25, 0.25, 0, 0])

@@ -13,14 +13,15 @@ from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import Proposal, decode_batch
 from hearthline.coordinator.log_reader import LogReader
-from hearthline.coordinator.replica import Replica
+from hearthline.coordinator.replica import AppliedProposal, Replica
 from hearthline.coordinator.replication.log import (
     LogDivergedError,
     LogUnavailableError,
     chain_record,
 )
+from hearthline.coordinator.submissions import SubmissionHandler
 from hearthline.coordinator.writer import Writer
-from hearthline.protocol.entries import HeartbeatEntry, SetPaused
+from hearthline.protocol.entries import HeartbeatEntry, RevealEntry, SetPaused
 from hearthline.protocol.parameters import Parameters
 from tests.coordinator.test_replica import append_batch
 from tests.support.refusals import get_refusal_code
@@ -28,10 +29,10 @@ from tests.support.refusals import get_refusal_code
 
 class ManualLog:
     def __init__(self):
-        self.requests = asyncio.Queue()
+        self.requests, self.leader_name = asyncio.Queue(), "writer"
 
     def get_leader_name(self):
-        return "writer"
+        return self.leader_name
 
     async def append_record(self, previous, data):
         future = asyncio.get_running_loop().create_future()
@@ -59,7 +60,7 @@ async def node(simulation, tmp_path):
         reader.failure = None
         writer = Writer("writer", log, replica, reader, peers)
         task = asyncio.create_task(writer.run_appends())
-        yield SimpleNamespace(log=log, replica=replica, writer=writer)
+        yield SimpleNamespace(log=log, replica=replica, writer=writer, peers=peers, reader=reader)
         assert task.cancel()
 
 
@@ -170,3 +171,63 @@ async def test_closing_heartbeat_is_not_logged_before_its_deadline(node, monkeyp
         node.writer.propose_entries([heartbeat])
     assert node.writer.pending_count == (not is_closing)
     assert [delay_s > 0.03 for delay_s in delays_s] == [True] * is_closing
+
+
+async def test_heartbeat_overtakes_a_backlog(node, monkeypatch):
+    monkeypatch.setattr("hearthline.coordinator.writer.MAX_BATCH_SIZE", 1)
+    await start_appends(node)
+    entries = [SetPaused(False), SetPaused(True), HeartbeatEntry("storage-0", 0)]
+    for entry in entries:
+        node.writer.propose_entries([entry])
+    batches = [decode_batch((await node.log.requests.get())[0]) for _ in entries]
+    expected = [entries[2], entries[0], entries[1]]
+    assert [entry for batch in batches for entry in batch.proposals[0].entries] == expected
+
+
+async def test_queued_call_is_proposed_whole(simulation, monkeypatch):
+    monkeypatch.setattr("hearthline.coordinator.submissions.MAX_PROPOSED_MESSAGES", 2)
+    entries = [entry for batch in simulation.log for entry in batch.entries]
+    reveals, proposals = [entry for entry in entries if isinstance(entry, RevealEntry)], []
+
+    async def apply_proposal(entries):
+        proposals.append(entries)
+        await asyncio.sleep(0)
+        return AppliedProposal([None] * len(entries), 0)
+
+    machine = SimpleNamespace(check_message=lambda *_: None, pool=None)
+    writer = SimpleNamespace(propose_entries=lambda item: asyncio.create_task(apply_proposal(item)))
+    handler = SubmissionHandler(None, SimpleNamespace(machine=machine), None, writer, None)
+    calls = [reveals[:2], reveals[2:5], reveals[5:7]]
+    await asyncio.gather(*(handler.append_entries(call, None) for call in calls))
+    assert proposals == calls
+
+
+@pytest.mark.parametrize("last_writer", ["leader", "writer"])
+async def test_follower_leaves_a_backlog_to_the_leader(node, monkeypatch, last_writer):
+    targets = asyncio.Queue()
+
+    async def send_call(name, *_):
+        targets.put_nowait(name)
+
+    async def wait_for_head():
+        pass
+
+    monkeypatch.setattr("hearthline.coordinator.replica.MAX_BATCH_SIZE", 1)
+    monkeypatch.setattr("hearthline.coordinator.writer.STALL_TIMEOUT_S", 0)
+    monkeypatch.setattr("hearthline.coordinator.writer.BACKLOG_TIMEOUT_S", 3600)
+    monkeypatch.setattr(node.reader, "wait_for_head", wait_for_head)
+    commit_requests([await node.log.requests.get()])
+    node.log.leader_name, node.peers.urls = "leader", {"leader": ""}
+    node.peers.is_connected, node.peers.send_call = bool, send_call
+    await node.replica.waiters.wait_for_topic("applied")
+    node.replica.writer = last_writer
+    while not node.log.requests.empty():
+        node.log.requests.get_nowait()[1].set_result(None)
+    node.writer.propose_entries([SetPaused(True)])
+    assert await targets.get() == "leader"
+    await asyncio.sleep(0.1)
+    assert node.log.requests.empty()
+    monkeypatch.setattr("hearthline.coordinator.writer.BACKLOG_TIMEOUT_S", 0)
+    node.replica.waiters.notify_topic("writer")
+    record, _ = await node.log.requests.get()
+    assert [SetPaused(True)] in [item.entries for item in decode_batch(record).proposals]

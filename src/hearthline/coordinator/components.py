@@ -6,7 +6,7 @@ from pathlib import Path
 
 from msgspec import Raw
 
-from hearthline.coordinator.concurrency import TaskCache
+from hearthline.coordinator.concurrency import Pacer, TaskCache
 from hearthline.coordinator.heartbeats import HeartbeatTable
 from hearthline.coordinator.held_out_store import HeldOutStore
 from hearthline.coordinator.log_archiver import LogArchiver
@@ -24,6 +24,10 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.service.admission import AdmissionQueue
+
+# Responses of one coordinator until the seal. Without a limit, each validator polls once per round
+# trip for as long as reveals are logged, which takes the whole event loop from the log.
+MAX_REVEAL_FEEDS_PER_S = 400
 
 
 class Coordinator:
@@ -56,6 +60,7 @@ class Coordinator:
         self.stream_counts: Counter[str] = Counter()  # by key or principal
         self.relay_counts: Counter[str] = Counter()  # the same, of running relays
         self.poll_expiries_s: dict[PublicKey, float] = {}  # of staked keys without a stream
+        self.feed_pacer = Pacer(MAX_REVEAL_FEEDS_PER_S)
         self.heartbeats = HeartbeatTable()
         self.response_cache = TaskCache[Raw](capacity=16)
         self.relay_probe_cache = TaskCache[bool](capacity=1024)

@@ -4,7 +4,8 @@ import asyncio
 import math
 import time
 from collections import deque
-from collections.abc import Callable, Coroutine, Hashable
+from collections.abc import AsyncIterator, Callable, Coroutine, Hashable
+from contextlib import asynccontextmanager
 from typing import Any, Generic, TypeVar
 
 from hearthline.coordinator.timing import DISK_TIMEOUT_S, TIMER_MARGIN_S
@@ -75,6 +76,43 @@ def _resolve_future(future: asyncio.Future[None]) -> None:
         future.set_result(None)
 
 
+class WeightedSemaphore:
+    """Admits callers in order while the held weight is below `capacity`.
+
+    A caller always gets its whole weight, so the last one may exceed `capacity`.
+    """
+
+    def __init__(self, capacity: int) -> None:
+        self._free_weight = capacity
+        self._queue: deque[tuple[asyncio.Future[None], int]] = deque()
+
+    @property
+    def is_locked(self) -> bool:
+        """Whether `hold_weight` would suspend."""
+        return self._free_weight <= 0
+
+    @asynccontextmanager
+    async def hold_weight(self, weight: int) -> AsyncIterator[None]:
+        """Hold `weight` for the duration of the block."""
+        admission: asyncio.Future[None] = asyncio.get_running_loop().create_future()
+        self._queue.append((admission, weight))
+        self._admit_callers()
+        try:
+            await admission
+            yield
+        finally:
+            if not admission.cancelled():
+                self._free_weight += weight
+                self._admit_callers()
+
+    def _admit_callers(self) -> None:
+        while self._queue and not self.is_locked:
+            admission, weight = self._queue.popleft()
+            if not admission.cancelled():
+                self._free_weight -= weight
+                admission.set_result(None)
+
+
 class TaskCache(Generic[T]):
     """An LRU cache in which concurrent misses share one computation. Failures are not cached."""
 
@@ -118,6 +156,21 @@ class StallDetector:
         if time.monotonic() - min(self._start_times, default=math.inf) > DISK_TIMEOUT_S:
             return f"{self._description} has not returned for {DISK_TIMEOUT_S:g} s"
         return None
+
+
+class Pacer:
+    """Spaces events so that at most `rate_per_s` happen in a second."""
+
+    def __init__(self, rate_per_s: float) -> None:
+        self._interval_s = 1 / rate_per_s
+        self._next_time = -math.inf
+
+    def reserve_delay_s(self, max_delay_s: float) -> float:
+        """Return how long the caller's event must wait, up to `max_delay_s`."""
+        now = time.monotonic()
+        delay_s = min(max(0.0, self._next_time - now), max_delay_s)
+        self._next_time = now + delay_s + self._interval_s
+        return delay_s
 
 
 class RateLimiter:

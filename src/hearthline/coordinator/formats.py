@@ -13,6 +13,8 @@ from hearthline.protocol.errors import HearthlineError, Refusal
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.version import PROTOCOL_VERSION
 
+MAX_BATCH_SIZE = 7 * 2**17  # a batch ends with the proposal that reaches this size
+
 Identifier = Annotated[str, msgspec.Meta(min_length=1, max_length=64)]
 EntryT = TypeVar("EntryT")
 ProposalT = TypeVar("ProposalT")

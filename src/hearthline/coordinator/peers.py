@@ -66,13 +66,17 @@ class Peers:
             raise RefusedError(ErrorCode.UNAVAILABLE, f"peer {name} has left the pool")
         return self.urls[name]
 
+    def is_connected(self, name: str) -> bool:
+        """Return whether peer `name` has reported a quorum on its stream in the last seconds."""
+        return name in self._streams and self._streams[name].is_connected
+
     async def send_call(self, name: str, path: str, timeout_s: float, body: bytes) -> bytes:
         """POST `body` to peer `name`, on its stream if that is connected."""
-        if (streams := self._streams.get(name)) is None or not streams.is_connected:
+        if not self.is_connected(name):
             return await self.send_request(name, path, timeout_s, body)
         try:
             async with asyncio.timeout(timeout_s):
-                return await streams.send_call(path, body)
+                return await self._streams[name].send_call(path, body)
         except TimeoutError:
             raise RefusedError(ErrorCode.UNAVAILABLE, f"peer {name} did not answer") from None
 

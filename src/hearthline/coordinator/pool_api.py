@@ -4,7 +4,6 @@ Each of them follows a read barrier, except a long poll on a stream that finds i
 committed state answers that, and its client ignores older versions.
 """
 
-import asyncio
 import time
 from functools import lru_cache, partial
 from typing import Annotated
@@ -307,15 +306,21 @@ async def get_feed(
             coordinator.poll_expiries_s[key] = arrival_time + timeout_s + REQUEST_TIMEOUT_S
     if not await coordinator.reader.wait_until(has_changed, waiters, key, timeout_s):
         await coordinator.reader.wait_for_barrier(arrival_time)
-    elif opening := replica.machine.get_opening():
-        # Each reveal wakes a whole committee. Collect several per response, until the deadline.
-        status = replica.get_status()
-        interval_s = len(opening.validators) / REVEAL_FEEDS_PER_S
-        remaining_s = (status.reveal_deadline_ms - status.now_ms) / 1000
-        delay_s = min(-time.monotonic() % interval_s, remaining_s / 2, timeout_s)
-        if status.phase is Phase.REVEAL and delay_s > 0:
-            await asyncio.sleep(delay_s)
+    elif delay_s := min(_reserve_feed_delay_s(coordinator), timeout_s):
+        await replica.waiters.wait_for_topic("status", delay_s)  # the seal ends the delay
     return replica.machine.get_feed(number, key, parameters.cursor)
+
+
+def _reserve_feed_delay_s(coordinator: Coordinator) -> float:
+    """Return for how long a feed collects further events. Each reveal wakes a whole committee."""
+    status, opening = coordinator.replica.get_status(), coordinator.replica.machine.get_opening()
+    if opening is None or status.phase is not Phase.REVEAL:
+        return 0.0
+    interval_s = len(opening.validators) / REVEAL_FEEDS_PER_S
+    remaining_s = (status.reveal_deadline_ms - status.now_ms) / 1000
+    if remaining_s > 2 * interval_s:
+        return -time.monotonic() % interval_s
+    return coordinator.feed_pacer.reserve_delay_s(interval_s)
 
 
 @lru_cache(maxsize=2**14)  # an exception is not cached

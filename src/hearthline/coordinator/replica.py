@@ -16,6 +16,7 @@ from hearthline.coordinator.clock import PoolClock
 from hearthline.coordinator.concurrency import Waiters
 from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import (
+    MAX_BATCH_SIZE,
     AddressChange,
     Checkpoint,
     FrozenBatch,
@@ -89,6 +90,7 @@ class Replica:
         self.skips_outdated_round = False  # set by a restore, which skips the open round
         self.applied_time = time.monotonic()
         self.publication_end_time = -math.inf  # until then, the latest round's polls have priority
+        self.full_batch_time = -math.inf  # when the latest record of MAX_BATCH_SIZE was applied
         self.entry_count = 0
         self.trimmed_index = 0
         self.waiters = Waiters()
@@ -218,6 +220,8 @@ class Replica:
             round_record = None if batch.is_confirmation else self._apply_batch(batch)
         self.position, self.writer, self.origin = record.position, batch.writer, None
         self.applied_time, self._status = time.monotonic(), None
+        if len(record.data) >= MAX_BATCH_SIZE:
+            self.full_batch_time = self.applied_time
         while len(self._stored_outcomes) > MAX_IDEMPOTENCY_KEYS:
             del self._stored_outcomes[next(iter(self._stored_outcomes))]
         self.database.add_record(record, batch.format_version)

@@ -17,7 +17,7 @@ from hearthline.coordinator.addresses import (
     check_address_format,
     check_address_limits,
 )
-from hearthline.coordinator.concurrency import RateLimiter
+from hearthline.coordinator.concurrency import RateLimiter, WeightedSemaphore
 from hearthline.coordinator.log_archiver import LogArchiver
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import AppliedProposal, Replica
@@ -79,7 +79,7 @@ class SubmissionHandler:
         self._writer = writer
         self._archiver = archiver
         self._in_flight: dict[Hashable, asyncio.Future[AppliedProposal]] = {}
-        self._proposal_slots = asyncio.Semaphore(MAX_PROPOSED_MESSAGES)
+        self._proposal_slots = WeightedSemaphore(MAX_PROPOSED_MESSAGES)
         self._claims_version = (0, 0)
         self._deferred_amounts: Counter[PublicKey] = Counter()  # at `_claims_version`
         self.address_checker = StoredAddressChecker()
@@ -235,33 +235,32 @@ class SubmissionHandler:
         return [outcomes[index] for index in range(len(entries))]
 
     async def _propose_entries(self, entries: dict[int, _SubmittedEntry]) -> dict[int, Outcome]:
-        """Log some of the checked `entries` and return their outcomes, or wait for a conflict."""
-        slots, in_flight = self._proposal_slots, self._in_flight
+        """Log the checked `entries` that have no conflict in one proposal, or wait for a conflict.
+
+        A call is never split to fit the limit: each part would wait in the queue again.
+        """
+        in_flight, may_be_obsolete = self._in_flight, self._proposal_slots.is_locked
         indexes: dict[Hashable, int] = {}  # of the entries to propose, by conflict key
-        may_be_obsolete, conflicts = slots.locked(), set()
-        await slots.acquire()
-        for index, entry in entries.items():
-            if may_be_obsolete and self._replica.machine.check_message(*_get_stamped(entry)):
-                continue
-            if (key := _get_conflict_key(entry.message)) in in_flight:
-                conflicts.add(in_flight[key])
-            elif key not in indexes and not (indexes and slots.locked()):
-                if indexes:
-                    await slots.acquire()  # it does not suspend
-                indexes[key] = index
-        if not indexes:
-            slots.release()
-            if conflicts:
-                await asyncio.wait(conflicts)
-            return {}
-        try:
-            proposal = self._writer.propose_entries([entries[index] for index in indexes.values()])
-            in_flight |= dict.fromkeys(indexes, proposal)
-            return dict(zip(indexes.values(), (await proposal).outcomes, strict=True))
-        finally:
-            for key in indexes:
-                in_flight.pop(key, None)
-                slots.release()
+        conflicts = set()
+        async with self._proposal_slots.hold_weight(len(entries)):
+            for index, entry in entries.items():
+                if may_be_obsolete and self._replica.machine.check_message(*_get_stamped(entry)):
+                    continue
+                if (key := _get_conflict_key(entry.message)) in in_flight:
+                    conflicts.add(in_flight[key])
+                else:
+                    indexes.setdefault(key, index)
+            if indexes:
+                proposal = self._writer.propose_entries([entries[i] for i in indexes.values()])
+                in_flight |= dict.fromkeys(indexes, proposal)
+                try:
+                    return dict(zip(indexes.values(), (await proposal).outcomes, strict=True))
+                finally:
+                    for key in indexes:
+                        del in_flight[key]
+        if conflicts:
+            await asyncio.wait(conflicts)
+        return {}
 
     async def _precheck_messages(
         self, items: Sequence[tuple[Signed[Any], int | UnsetType]]

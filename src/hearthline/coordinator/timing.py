@@ -5,6 +5,7 @@ MIN_BATCH_INTERVAL_S = 0.02  # at a deadline, after a full batch, and while an a
 MAX_BATCH_INTERVAL_S = 0.1  # long before one
 # From the reveal deadline to finality, each of about ten dependent answers waits for the interval.
 FINALIZING_BATCH_INTERVAL_S = 0.01
+BACKLOG_TIMEOUT_S = 2.0  # after a full batch, in which the writer counts as busy, not as stalled
 
 PROBE_INTERVAL_S = 0.4  # of idle barriers, which detect a lost quorum, and of storage probes
 ETCD_TIMEOUT_S = 5.0  # equals etcd's own for a request, to which etcd adds two election timeouts

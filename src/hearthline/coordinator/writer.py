@@ -10,7 +10,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Iterable, Sequence
+from collections.abc import Awaitable, Callable, Sequence
 from contextlib import ExitStack
 from typing import NamedTuple
 
@@ -19,7 +19,7 @@ from msgspec import Raw
 
 from hearthline.client.failover import cancel_task
 from hearthline.coordinator.clock import MAX_APPENDS_IN_FLIGHT
-from hearthline.coordinator.formats import LogBatch, Proposal
+from hearthline.coordinator.formats import MAX_BATCH_SIZE, LogBatch, Proposal
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import AppliedProposal, Replica, list_deadlines
@@ -33,6 +33,7 @@ from hearthline.coordinator.replication.log import (
 )
 from hearthline.coordinator.snapshots import check_origin
 from hearthline.coordinator.timing import (
+    BACKLOG_TIMEOUT_S,
     FINALIZING_BATCH_INTERVAL_S,
     MAX_BATCH_INTERVAL_S,
     MIN_BATCH_INTERVAL_S,
@@ -46,7 +47,6 @@ from hearthline.scheduler import Scheduler
 from hearthline.timing import LOG_CYCLE_S, MIN_RETRY_DELAY_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
 MAX_PROPOSAL_SIZE = 2**20
-MAX_BATCH_SIZE = 7 * 2**17  # a batch ends with the proposal that reaches this size
 MAX_PIPELINED_SIZE = 2**21  # no append starts behind this many uncommitted bytes
 # Less than etcd's gateway parses. An append that overtakes its predecessor there is repeated.
 LOG_BYTES_PER_S = 16e6
@@ -90,6 +90,8 @@ class Writer:
         # A proposal stays in `_queued` or `_forwarded` until the replica applies it.
         self._queued: dict[str, Raw] = {}
         self._forwarded: dict[str, tuple[Raw, float]] = {}  # with the time of forwarding
+        # Behind a backlog, heartbeats would be hedged, and live nodes would count as down.
+        self._heartbeat_ids: dict[str, None] = {}  # of the proposals that are selected first
         self._forward_target: str | None = None
         self._has_forward_failed = False
         self._append_time = 0.0
@@ -126,7 +128,7 @@ class Writer:
                 ErrorCode.TOO_LARGE, f"the entries exceed the limit of {MAX_PROPOSAL_SIZE} bytes"
             )
         if proposal.entries and isinstance(heartbeat := proposal.entries[0], HeartbeatEntry):
-            status = self._replica.get_status()
+            status, self._heartbeat_ids[proposal.id] = self._replica.get_status(), None
             if status.phase is Phase.REVEAL:  # reveals have arrived while the pool time stood still
                 time_ms = min(heartbeat.sent_ms, status.reveal_deadline_ms + 1)
                 self._replica.clock.observe_storage_time(time_ms)
@@ -168,6 +170,10 @@ class Writer:
             self._queued[proposal_id] = Raw(encoded)
             self._may_have_batch.set()
 
+    @property
+    def _backlog_end_time(self) -> float:
+        return self._replica.full_batch_time + BACKLOG_TIMEOUT_S
+
     def _get_max_round_number(self) -> int | None:
         """Return the last round that may open. An opening blocks the loop, so results go first."""
         if time.monotonic() < self._replica.publication_end_time:
@@ -208,10 +214,20 @@ class Writer:
         self._replica.waiters.notify_topic("writer")
 
     def _choose_forward_target(self) -> str | None:
-        """Return the peer that should append. The log's leader appends itself, saving one hop."""
-        writer = self._replica.writer
-        is_leader = self._log.get_leader_name() == self._name
-        return writer if writer in self._peers.urls and not is_leader else None
+        """Return the peer that should append. The log's leader appends itself, saving one hop.
+
+        With a backlog, another writer would leave no gap, and the leader's appends would all fail.
+        """
+        writer, leader = self._replica.writer, self._log.get_leader_name()
+        if leader == self._name:
+            return None
+        if (
+            leader
+            and time.monotonic() < self._backlog_end_time
+            and self._peers.is_connected(leader)
+        ):
+            return leader
+        return writer if writer in self._peers.urls else None
 
     def _start_forwarding(self, tasks: asyncio.TaskGroup) -> None:
         if (target := self._choose_forward_target()) != self._forward_target:
@@ -221,7 +237,7 @@ class Writer:
             return
         while target and self._queued:
             self._next_forward_time = now + self._get_batch_interval_s() / 2
-            proposals = _select_batch(self._queued.items())
+            proposals = self._select_proposals(())
             for proposal_id in proposals:
                 self._forwarded[proposal_id] = (self._queued.pop(proposal_id), now)
             tasks.create_task(self._forward_proposals(target, proposals))
@@ -245,7 +261,8 @@ class Writer:
             return 0.0
         _, forward_time = next(iter(self._forwarded.values()), (None, math.inf))
         due_time = min(tick_time, max(forward_time, replica.applied_time))
-        return min(due_time + STALL_TIMEOUT_S, forward_time + RESEND_TIMEOUT_S)
+        takeover_time = min(due_time + STALL_TIMEOUT_S, forward_time + RESEND_TIMEOUT_S)
+        return max(takeover_time, self._backlog_end_time)  # a second writer would only conflict
 
     async def _confirm_takeover(self) -> bool:
         """Return whether the takeover is still due on a current replica; this one may only lag."""
@@ -311,7 +328,14 @@ class Writer:
     def _select_proposals(self, appends: Sequence[_Append]) -> dict[str, Raw]:
         """Return the proposals of the batch that follows `appends`."""
         sent_ids = {proposal_id for append in appends for proposal_id in append.proposal_ids}
-        return _select_batch(item for item in self._queued.items() if item[0] not in sent_ids)
+        batch, size = {}, 0
+        for proposal_id in itertools.chain(self._heartbeat_ids, self._queued):
+            if proposal_id in self._queued and proposal_id not in sent_ids:
+                sent_ids.add(proposal_id)
+                batch[proposal_id] = encoded = self._queued[proposal_id]
+                if (size := size + len(encoded)) >= MAX_BATCH_SIZE:
+                    break
+        return batch
 
     def _build_append(self, appends: Sequence[_Append]) -> _Append:
         """Return an append that is conditional on the last of `appends`, else on the replica."""
@@ -360,6 +384,7 @@ class Writer:
     def _resolve_proposal(self, proposal_id: str, result: AppliedProposal) -> None:
         self._queued.pop(proposal_id, None)
         self._forwarded.pop(proposal_id, None)
+        self._heartbeat_ids.pop(proposal_id, None)
         if proposal_id in self._futures:
             future, creation_time = self._futures.pop(proposal_id)
             self._reader.record_barrier(creation_time)
@@ -368,6 +393,7 @@ class Writer:
 
     def _fail_proposals(self, reason: str) -> None:
         futures, self._futures, self._queued, self._forwarded = self._futures, {}, {}, {}
+        self._heartbeat_ids.clear()
         for future, _ in futures.values():
             if not future.done():
                 future.set_exception(RefusedError(ErrorCode.UNAVAILABLE, reason))
@@ -384,13 +410,3 @@ def compute_closing_delay_s(status: Status, heartbeat: HeartbeatEntry) -> float:
         if heartbeat.drained_ms > deadline_ms and 0 < delay_s <= LOG_CYCLE_S:
             return delay_s + TIMER_MARGIN_S
     return 0.0
-
-
-def _select_batch(proposals: Iterable[tuple[str, Raw]]) -> dict[str, Raw]:
-    batch, size = {}, 0
-    for proposal_id, encoded in proposals:
-        batch[proposal_id] = encoded
-        size += len(encoded)
-        if size >= MAX_BATCH_SIZE:
-            break
-    return batch
