@@ -39,3 +39,16 @@ async def test_request_outlives_all_callers_but_the_last():
     third.cancel()
     await asyncio.wait([third, request])
     assert request.cancelled()
+
+
+async def test_request_age_counts_only_unanswered_requests():
+    ages_s = []
+
+    async def send_items(items):
+        await asyncio.sleep(0.02)
+        ages_s.append(batcher.request_age_s)
+        return items
+
+    batcher = RequestBatcher(send_items, max_count=3)
+    await batcher.send_item("a", 0)
+    assert ages_s[0] > 0 and batcher.request_age_s == 0

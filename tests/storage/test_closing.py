@@ -87,6 +87,18 @@ def test_long_list_of_pending_keys_is_repeated_only_after_the_storage_timeout():
     assert {entry.drained_ms for entry in entries if not entry.pending_keys} == {DEADLINE_MS - 200}
 
 
+def test_long_list_of_pending_keys_waits_while_the_log_is_behind():
+    node = ScriptedNode(DEADLINE_MS - 100, Phase.REVEAL, DEADLINE_MS)
+    node.planner.reveal_arrivals_ms |= {(1, str(index)): DEADLINE_MS - 200 for index in range(99)}
+    node.is_log_behind = True
+    entries = [node.acknowledge_heartbeat() for _ in range(12)]
+    assert {(entry.drained_ms, entry.pending_keys) for entry in entries} == {
+        (DEADLINE_MS - 200, ())
+    }
+    node.is_log_behind = False
+    assert len(node.acknowledge_heartbeat().pending_keys) == 99
+
+
 def test_closing_waits_until_its_pending_keys_fit_into_a_heartbeat():
     node = ScriptedNode(DEADLINE_MS + 1000, Phase.REVEAL, DEADLINE_MS)
     arrivals_ms = node.planner.reveal_arrivals_ms

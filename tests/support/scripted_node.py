@@ -12,7 +12,7 @@ class ScriptedNode:
     def __init__(self, now_ms, phase, deadline_ms):
         self.planner = HeartbeatPlanner("storage-0")
         self.now_ms, self.cpu_ms, self.log_downtime_ms = now_ms, 0, 0
-        self.read_until_ms, self.can_store = math.inf, True
+        self.read_until_ms, self.can_store, self.is_log_behind = math.inf, True, False
         self._state = (1, phase, deadline_ms, Parameters())
         self.now_ms -= 1100
         for _ in range(3):
@@ -24,7 +24,8 @@ class ScriptedNode:
         """Return the heartbeat of the next tick, which follows after `duration_ms`."""
         self.now_ms, self.cpu_ms = self.now_ms + duration_ms, self.cpu_ms + cpu_ms
         clocks = (self.now_ms, self.cpu_ms, self.now_ms, self.read_until_ms)
-        return self.planner.process_tick(Tick(*clocks, *self._state, self.can_store))
+        tick = Tick(*clocks, *self._state, self.can_store, is_log_behind=self.is_log_behind)
+        return self.planner.process_tick(tick)
 
     def run_until(self, end_ms, has_contact):
         """Tick without an answer from the log."""

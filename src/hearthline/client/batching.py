@@ -27,6 +27,13 @@ class RequestBatcher(Generic[ItemT, ResultT]):
         self._max_count = max_count
         self._unsent: _Batch[ItemT, ResultT] | None = None
         self._sent_s = -math.inf
+        self._unanswered: dict[_Batch[ItemT, ResultT], float] = {}  # with the time of sending
+
+    @property
+    def request_age_s(self) -> float:
+        """The time since the oldest unanswered request was sent, or 0."""
+        now_s = time.monotonic()
+        return now_s - next(iter(self._unanswered.values()), now_s)
 
     async def send_item(self, item: ItemT, interval_s: float) -> ResultT:
         """Return the result of `item`. A new batch is sent `interval_s` after the previous one.
@@ -50,8 +57,11 @@ class RequestBatcher(Generic[ItemT, ResultT]):
     async def _send_batch(self, batch: _Batch[ItemT, ResultT], send_s: float) -> list[ResultT]:
         await asyncio.sleep(max(0.0, send_s - time.monotonic()))
         self._close_batch(batch)
-        self._sent_s = time.monotonic()
-        return await self._send_items(batch.items)
+        self._sent_s = self._unanswered[batch] = time.monotonic()
+        try:
+            return await self._send_items(batch.items)
+        finally:
+            del self._unanswered[batch]
 
     def _close_batch(self, batch: _Batch[ItemT, ResultT]) -> None:
         if self._unsent is batch:

@@ -64,6 +64,7 @@ from hearthline.protocol.records import (
     UpdateResult,
 )
 from hearthline.protocol.scoring.absences import Absence
+from hearthline.timing import LOG_CYCLE_S
 
 MAX_REVEALS_PER_REQUEST = 128
 
@@ -346,11 +347,17 @@ class CoordinatorClient(StatusClient):
         return outcomes
 
     async def append_reveal(self, entry: RevealEntry) -> Outcome:
-        """Log `entry` together with other reveals, if the deadline leaves time. Needs a token."""
+        """Log `entry` together with other reveals, unless that delays the seal. Needs a token."""
         deadline_ms = self.latest_status.reveal_deadline_ms if self.latest_status else 0
         remaining_s = (deadline_ms - self.get_pool_time_ms()) / 1000
-        interval_s = min(REVEAL_BATCH_INTERVAL_S, remaining_s / 4)
+        log_lag_s = self.reveal_wait_s - LOG_CYCLE_S  # more calls would add to it
+        interval_s = min(REVEAL_BATCH_INTERVAL_S, max(remaining_s / 4, log_lag_s))
         return await self._reveal_batcher.send_item(entry, interval_s)
+
+    @property
+    def reveal_wait_s(self) -> float:
+        """For how long the oldest call of `append_reveal` has been waiting for the log, or 0."""
+        return self._reveal_batcher.request_age_s
 
     @cached_property
     def _reveal_batcher(self) -> RequestBatcher[RevealEntry, Outcome]:

@@ -42,6 +42,7 @@ class Tick(NamedTuple):
     parameters: Parameters
     can_store: bool = True
     uploads: UploadTick = UploadTick({})
+    is_log_behind: bool = False  # reveals wait for it, and a long list of keys would displace them
 
 
 class Heartbeat(NamedTuple):
@@ -144,7 +145,8 @@ class HeartbeatPlanner:
         if not tick.can_store:
             self._loss_count += 1
             return None
-        drained_ms, pending_keys = self._find_unlogged_messages(tick, MAX_PENDING_KEYS)
+        max_key_count = MAX_REPEATED_KEYS if tick.is_log_behind else MAX_PENDING_KEYS
+        drained_ms, pending_keys = self._find_unlogged_messages(tick, max_key_count)
         acknowledged_ms = self._acknowledgement.pool_ms if self._acknowledgement else 0
         closing = None
         if tick.phase in (Phase.COMMIT, Phase.REVEAL) and drained_ms > tick.deadline_ms:

@@ -15,7 +15,7 @@ from hearthline.storage.allowances import UploadKey, UploadTick
 from hearthline.storage.closing import TICK_INTERVAL_MS, Heartbeat, HeartbeatPlanner, Tick
 from hearthline.storage.context import NodeContext
 from hearthline.storage.timing import TRANSFER_POLL_S
-from hearthline.timing import NEAR_LATENCY_MS
+from hearthline.timing import LOG_TIMEOUT_S, NEAR_LATENCY_MS
 
 _logger = logging.getLogger(__name__)
 
@@ -104,6 +104,7 @@ class HeartbeatLogger:
             context.parameters,
             can_store=context.store.disk.error is None and context.is_member,
             uploads=UploadTick(self.get_upload_sizes(), status.upload_grace_ms, link_bytes_per_s),
+            is_log_behind=context.coordinator.reveal_wait_s > LOG_TIMEOUT_S,
         )
 
     async def _send_heartbeat(self, heartbeat: Heartbeat) -> None:
