@@ -73,7 +73,7 @@ Probes between nodes miss [a route that is slow only towards workers](bugs/slow-
 | Reports of vetted keys, after which the pool avoids the node | A launch has no such keys, and 30% of them may be attackers. Workers leave the node anyway. |
 | **Anonymous reports that only raise a warning** | Anybody can raise that warning, or hide it by reporting every node. |
 
-A worker reports a node if a hedge has won without lagging itself, at eight times the rate. A worker whose own link is slow has no such hedge. The report goes to the winner, at most once in 300 s.
+A worker reports a node whose response lagged or timed out, if another node delivered it at eight times the rate. The slow one is credited with a TLS record, so a worker whose own link is slow reports nothing. The report goes to the winner, at most once in 300 s.
 Nodes log their counts of the last 300 s with their link probes, and drop those of a node that the log has as down or slow.
 A node is named with at least three reports, a tenth of its share of the established keys, and four times the median of the other nodes. These thresholds were chosen by argument.
 

@@ -121,8 +121,11 @@ async def test_client_with_a_slow_link_keeps_its_first_transfer(monkeypatch):
     assert link.health.rates.compute_min_rate("a") < 1000  # so the next transfer is not hedged
 
 
-@pytest.mark.parametrize(("hedge_size", "expected"), [(10**6, [("a", "b")]), (2, [])])
-async def test_client_reports_a_node_only_if_another_was_far_faster(hedge_size, expected):
+@pytest.mark.parametrize(("hedge_size", "expected"), [(10**6, [("a", "b")]), (10**5, [])])
+@pytest.mark.parametrize("times_out", [False, True])
+async def test_client_reports_a_node_only_if_another_was_far_faster(
+    hedge_size, expected, times_out
+):
     health, reports = failover.NodeHealth(), []
     health.report_slow_node = lambda *names: reports.append(names)
 
@@ -130,7 +133,7 @@ async def test_client_reports_a_node_only_if_another_was_far_faster(hedge_size, 
         attempt.start_s -= 10**6  # so that the machine's load does not change the rates
         attempt.record_bytes(1 if attempt.name == "a" else hedge_size, 10**6)
         if attempt.name == "a":
-            await asyncio.Event().wait()
+            await asyncio.wait_for(asyncio.Event().wait(), 0.06 if times_out else None)
 
     policy = failover.FailoverPolicy(0.05, abandon_timeout_s=600)
     await failover.FailoverOperation("ab", run_attempt, policy, health).collect_results("the item")

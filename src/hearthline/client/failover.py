@@ -23,6 +23,7 @@ from hearthline.client.timing import DEFAULT_PARAMETERS
 from hearthline.client.transfer_rates import (
     MIN_SAMPLE_SIZE,
     SLOWDOWN_FACTOR,
+    TLS_RECORD_SIZE,
     RateHistory,
     TransferComparison,
     TransferProgress,
@@ -78,10 +79,9 @@ class NodeRequest:
         """Return for how long the request has been silent, or behind its minimum rate."""
         return max(now_s - self.last_progress_s, self.transfer.compute_lag_s(now_s))
 
-    def is_far_faster(self, other: "NodeRequest", now_s: float) -> bool:
-        """Return whether its rate is `SLOWDOWN_FACTOR` times that of `other`, with latencies."""
-        size = SLOWDOWN_FACTOR * other.transfer.size
-        return self.transfer.size * (now_s - other.start_s) > size * (now_s - self.start_s)
+    def compute_max_rate(self, now_s: float) -> float:
+        """Return the mean bytes per second since the start, with a record that TLS may withhold."""
+        return (self.transfer.size + TLS_RECORD_SIZE) / max(1e-6, now_s - self.start_s)
 
     def record_bytes(self, size: int, expected_size: int) -> None:
         """Record `size` further bytes of a body that has `expected_size`."""
@@ -211,6 +211,7 @@ class FailoverOperation(Generic[ResultT]):
         self._results: list[ResultT] = []
         self._succeeded_names: list[str] = []
         self._failures: dict[str, str] = {}  # the latest reason by node, the latest node last
+        self._lagged_rates: dict[str, float] = {}  # of the attempts that lagged and then failed
         self._skipped_names: list[str] = []  # asked again with each retry of a failed node
         self._retry_count = 0
         self._backoff_until_s = 0.0
@@ -363,16 +364,22 @@ class FailoverOperation(Generic[ResultT]):
             self._report_slow_nodes(attempt)
 
     def _report_slow_nodes(self, winner: NodeRequest) -> None:
-        """If the client's own link is slow, `winner` has lagged too, or was not far faster."""
-        if (report_node := self._health.report_slow_node) and not winner.is_stalled:
-            for other in self._running.values():
-                if other.is_stalled and winner.is_far_faster(other, time.monotonic()):
-                    report_node(other.name, winner.name)
+        """If the client's own link is the slow one, `winner` is not far faster."""
+        if not ((self._running or self._lagged_rates) and self._health.report_slow_node):
+            return
+        now_s = time.monotonic()
+        stalled = (other for other in self._running.values() if other.is_stalled)
+        rates = self._lagged_rates | {item.name: item.compute_max_rate(now_s) for item in stalled}
+        for name in rates.keys() - {winner.name}:
+            if winner.transfer.size > SLOWDOWN_FACTOR * rates[name] * (now_s - winner.start_s):
+                self._health.report_slow_node(name, winner.name)
 
     def _record_failure(self, attempt: NodeRequest, reason: str) -> None:
         now_s, policy = time.monotonic(), self._policy
         self._failures.pop(attempt.name, None)
         self._failures[attempt.name] = reason
+        if attempt.compute_lag_s(now_s) >= policy.stall_timeout_s:
+            self._lagged_rates[attempt.name] = attempt.compute_max_rate(now_s)
         self._health.suspect_node(attempt.name)
         if now_s - self._start_s < policy.retry_timeout_s:
             self._queue += [attempt.name, *self._skipped_names]

@@ -11,6 +11,7 @@ from dataclasses import dataclass
 
 SLOWDOWN_FACTOR = 8  # of the expected rate over the minimum rate
 MIN_SAMPLE_SIZE = 2**18  # the rate of a smaller transfer mostly reflects its latency
+TLS_RECORD_SIZE = 2**14  # TLS delivers no part of a record
 COMPARISON_S = 1.0  # of two concurrent transfers; TCP's slow start between continents fits into it
 
 _MAX_SAMPLE_COUNT = 16

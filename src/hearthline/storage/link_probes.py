@@ -17,7 +17,7 @@ from aiohttp import web
 
 from hearthline.client.concurrency import Notifier
 from hearthline.client.failover import REQUEST_ERRORS, cancel_task
-from hearthline.client.transfer_rates import SLOWDOWN_FACTOR, TransferProgress
+from hearthline.client.transfer_rates import SLOWDOWN_FACTOR, TLS_RECORD_SIZE, TransferProgress
 from hearthline.protocol.entries import SlowLinksEntry
 from hearthline.protocol.placement import Placement, interleave_groups
 from hearthline.protocol.records import Phase
@@ -33,7 +33,6 @@ LINK_PROBE_PATH = "/internal/v1/link-probe"
 
 _MIN_PROBE_SIZE = 2**17  # exceeds the usual burst of a traffic shaper
 _MAX_PROBE_SIZE = 2**21
-_MIN_COUNTED_SIZE = 2**14  # TLS delivers no part of a record
 _SLOW_START_ROUND_TRIPS = 8  # for a probe on an idle connection
 _REPORT_INTERVAL_S = REPORT_LIFETIME_MS / 3000
 
@@ -213,7 +212,7 @@ class LinkMonitor:
                 max_lag_s = timing.LINK_PROBE_LAG_S + _SLOW_START_ROUND_TRIPS * latency_s
                 if not await self._detect_lag(response, max_lag_s):
                     return None
-                size = max(_MIN_COUNTED_SIZE, response.content.total_bytes)
+                size = max(TLS_RECORD_SIZE, response.content.total_bytes)
                 is_link_idle = self._received.measure_rate() < self._min_bytes_per_s
                 return _Lag(name, size / (time.monotonic() - start_s), is_link_idle)
         return default
