@@ -145,7 +145,7 @@ def test_default_shard_is_the_longest_whose_sample_extends_no_window(validator_c
     ("update_mb", "training_s", "validator_count", "fixed_names", "expected_s"),
     [
         (1, 5, 3, [], (60, 30)),
-        (10, 40, 3, [], (160, 45)),
+        (10, 40, 3, [], (320, 45)),
         (40, 250, 3, [], (420, 120)),
         (1, 5, 3, ["commit_window_ms", "reveal_window_ms"], (420, 120)),
         (1, 5, 40, [], (420, 120)),

@@ -17,7 +17,8 @@ from hearthline.protocol.rounds.admission import compute_cutoff_ms
 REPLAY_TIME_FACTOR = 1.6
 
 _NEW_TASK_STEPS = (1000, 1500, 2000)
-_WINDOW_TIME_FACTOR = 4  # how much slower than this machine a small pool's worker may be
+# How much slower than this machine a small pool's worker may be. `up` on four cores needs about 6.
+_WINDOW_TIME_FACTOR = 8
 _MIN_COMMIT_WINDOW_MS, _MIN_REVEAL_WINDOW_MS = 60_000, 30_000
 # An uplink that a shortened reveal window still admits, and one for which a window is lengthened.
 _SLOW_UPLINK_BYTES_PER_S, _TYPICAL_UPLINK_BYTES_PER_S = 250_000, 1_250_000
