@@ -77,6 +77,9 @@ A worker reports a node whose response lagged or timed out, if another node deli
 Nodes log their counts of the last 300 s with their link probes, and drop those of a node that the log has as down or slow.
 A node is named with at least three reports, a tenth of its share of the established keys, and four times the median of the other nodes. These thresholds were chosen by argument.
 
+My first version reported only hedges that won beside a running transfer. It passed its test, but named nothing in `fault_table`'s `slow-home`: the workers' reads had timed out first, or their long polls had.
+With both counted, one run on three overloaded cores named the node of 10 workers, and no other. In another, two reports at the start were about healthy nodes. A node with fewer than three workers is never named.
+
 `slow_storage_nodes` then lists it, and `reported_storage_nodes` tells clients not to avoid it. The status's version stays, so forged reports wake no long poll. They add at most one log entry per node and second.
 
 ## Wrong guesses

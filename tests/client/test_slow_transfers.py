@@ -140,6 +140,21 @@ async def test_client_reports_a_node_only_if_another_was_far_faster(
     assert reports == expected
 
 
+@pytest.mark.parametrize(("size", "is_reported"), [(2**24, True), (2**10, False)])
+async def test_timed_out_poll_is_reported_if_another_node_sends_much_data(size, is_reported):
+    async def fetch_body(node, *arguments):
+        if not (response := responses.pop(0)) and responses[1:]:
+            raise TimeoutError
+        return response
+
+    async with connect_to_nodes(bool) as (home, _):
+        slow_name, responses, reports = home.list_nodes()[0].name, [b"", b"", bytes(size)], []
+        home._fetch_body = fetch_body
+        home._reporter.report_node = lambda *names: reports.append(names)
+        assert len(await home.wait_for_mean(1)) == size
+        assert reports == [(slow_name, home.list_nodes()[0].name)] * is_reported
+
+
 async def test_busy_nodes_get_only_the_budget_of_hedges():
     link = SharedLink(10**6)
     operations = [link.start_operation(f"{index % 5}{(index + 1) % 5}") for index in range(100)]

@@ -136,7 +136,7 @@ class HomeTransport:
         self, pool: PoolInfo, coordinator: CoordinatorClient, session: aiohttp.ClientSession
     ) -> None:
         self.storage = _RefreshingStorageClient(pool.storage_nodes, session, self._refresh_nodes)
-        self.storage.health.report_slow_node = SlowNodeReporter(self.storage).report_node
+        self._reporter = SlowNodeReporter(self.storage)
         self._coordinator = coordinator
         self._session = session
         self._nodes = _shuffle_nodes(pool.storage_nodes)  # the home first
@@ -203,7 +203,9 @@ class HomeTransport:
                     request = self._fetch_body(
                         node, path, body, wait_s, timeout_s, None, body_started, polls
                     )
-                    return decode(await request)
+                    data = await request
+                    self._reporter.record_response(path, self._nodes[0].name, len(data))
+                    return decode(data)
                 except REQUEST_ERRORS as error:
                     if not _is_fault_of_node(error):
                         raise
@@ -217,6 +219,7 @@ class HomeTransport:
                 if not has_timed_out:
                     await asyncio.sleep(compute_backoff_s(failure_count))
                 elif wait_ms and not timeout_count:  # the whole site may be silent
+                    self._reporter.record_timeout(path, node.name, timeout_s)
                     remote_nodes = (item for item in self.list_nodes() if item.site != node.site)
                     self._nodes.sort(key=next(remote_nodes, self._nodes[0]).__ne__)
                 timeout_count, failure_count = timeout_count + has_timed_out, failure_count + 1
