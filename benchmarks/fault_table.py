@@ -63,6 +63,29 @@ def build_scenario(base, case, seed):
     return replace(base, faults=tuple(faults), seed=seed)
 
 
+def describe_slowest_fetch(history):
+    """Return the stages of the honest key that was the last to hold a faulty round's model."""
+    fetch = max(
+        (
+            fetch
+            for fetch in history.select_events(RoundFetch)
+            if fetch.round_number >= FAULT_ROUND_NUMBER
+            and fetch.worker_index in range(history.plan.honest_worker_count)
+        ),
+        key=lambda fetch: fetch.model_ms or 0,
+    )
+    final = history.final_rounds[fetch.round_number]
+    sealed_ms, final_ms = (
+        final.timeline_ms[name] - final.timeline_ms["reveal_deadline"]
+        for name in ("sealed", "final")
+    )
+    return (
+        f"round {fetch.round_number}, ms: sealed {sealed_ms}, final {final_ms}, "
+        f"answered {fetch.start_ms}, mean {fetch.mean_ms}, result {fetch.result_ms}; "
+        f"{fetch.first_home} to {fetch.last_home}"
+    )
+
+
 def summarize_history(history):
     """Return the honest keys' p99 to the model by round, and how many a fault hit or refused."""
     honest_indexes = range(history.plan.honest_worker_count)
@@ -85,6 +108,7 @@ def summarize_history(history):
             reveal.worker_index in honest_indexes and reveal.outcome != ACKNOWLEDGED
             for reveal in history.select_events(RevealAttempt)
         ),
+        "slowest_fetch": describe_slowest_fetch(history),
     }
 
 

@@ -116,7 +116,8 @@ def main():
         run_missing(arguments, model)
         paths = sorted((arguments.output_directory / model).glob("*.json"))
         title = Path(arguments.pretrained).name if model == "pretrained" else model
-        results[title] = {path.stem: json.loads(path.read_text()) for path in paths}
+        if paths:
+            results[title] = {path.stem: json.loads(path.read_text()) for path in paths}
     print_report(results)
     write_plot(results, arguments.plot)
 

@@ -74,9 +74,10 @@ def print_report(results):
 
 
 def write_plot(results, path):
-    figure = Figure(figsize=(4.2 * len(results), 3.9), layout="constrained")
+    figure = Figure(figsize=(max(7.5, 4.2 * len(results)), 3.9), layout="constrained")
     figure.suptitle("Test loss by round; in parentheses, the speed-up over one tuned Adam process")
-    for axes, (model, runs) in zip(figure.subplots(1, len(results)), results.items(), strict=True):
+    (panels,) = figure.subplots(1, len(results), squeeze=False)
+    for axes, (model, runs) in zip(panels, results.items(), strict=True):
         pools = {int(name[5:]): run for name, run in runs.items() if name.startswith("pool-")}
         for count, run in sorted(pools.items()):
             speedup = describe_speedup(run["loss"], select_best_baselines(runs, "adam"))
