@@ -185,7 +185,7 @@ class Machine:
             await self.wait_until(lambda: client.latest_status.round_number > round_count)
             await self.wait_until(lambda: all(path.stat().st_size for path in paths))
             # Other machines need this one until their workers have reserved again.
-            end_ms = client.latest_status.draw_deadline_ms + 2 * LOOP_WINDOW_MS
+            end_ms = client.latest_status.draw_deadline_ms + 3 * LOOP_WINDOW_MS
             rounds = [
                 await client.send_request(f"/v1/rounds/{number}/summary", dict)
                 for number in range(1, round_count + 1)

@@ -1,7 +1,5 @@
 """Settlement files: what to pay each key, with Merkle proofs."""
 
-import csv
-import io
 import re
 from collections.abc import Callable
 from pathlib import Path
@@ -217,15 +215,20 @@ def escape_cell(text: str) -> str:
 
 def format_settlement_csv(settlement: Settlement) -> str:
     """Return one row per payment. Each row holds everything that its proof needs."""
-    output = io.StringIO()
-    writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC)
     columns = list(_SHARED_COLUMNS)
     if isinstance(settlement, RecordedSettlement):
         columns += ["number", "reward_unit"] if settlement.reward_unit else ["number"]
-    writer.writerow(["key", "address", "amount", "index", "proof", *columns])
-    shared = [getattr(settlement, name) for name in columns]
-    for payment in settlement.payments:
-        proof = " ".join(payment.proof)
-        row = [payment.key, payment.address or "", payment.amount, payment.index, proof, *shared]
-        writer.writerow(escape_cell(cell) if isinstance(cell, str) else cell for cell in row)
-    return output.getvalue()
+    lines = [_format_cells("key", "address", "amount", "index", "proof", *columns)]
+    shared = _format_cells(*(getattr(settlement, name) for name in columns))
+    for item in settlement.payments:
+        cells = (item.key, item.address or "", item.amount, item.index, " ".join(item.proof))
+        lines.append(f"{_format_cells(*cells)},{shared}")
+    return "\r\n".join([*lines, ""])
+
+
+def _format_cells(*cells: str | int) -> str:
+    """Equal `csv.QUOTE_NONNUMERIC`, whose writer copies each character of a proof separately."""
+    return ",".join(
+        '"' + escape_cell(cell).replace('"', '""') + '"' if isinstance(cell, str) else str(cell)
+        for cell in cells
+    )
