@@ -59,6 +59,7 @@ The other entries follow, by the protocol version for which they were written. L
 - [Joining with a token](joining.md)
 - [Bundles, corrections, and a vote that overlaps grace](bundles.md)
 - [The log around the deadline](log-under-load.md)
+- [The log under a backlog of reveals](log-backlog.md)
 - [The state machine's CPU time](state-machine-cost.md)
 - [The later runs on many machines](scale-runs.md)
 - [After the seal: rooflines, lost sums and late polls](after-the-seal.md)
