@@ -177,6 +177,12 @@ async def starve_node(processes, name, options):
         await asyncio.sleep(STARVATION_PERIOD_S * options.starved_share)
 
 
+def read_received_size(process):
+    """Return the bytes that the network namespace of `process` has received."""
+    lines = Path(f"/proc/{process.pid}/net/dev").read_text().splitlines()
+    return next(int(line.split()[1]) for line in lines if "eth0:" in line)
+
+
 def occupy_core(core):
     os.sched_setaffinity(0, [core])
     while True:
@@ -210,6 +216,9 @@ async def run_round(cluster, network, options, seed):
     status = await cluster.coordinator.get_status()
     deadline_s = time.monotonic() + (status.reveal_deadline_ms - status.now_ms) / 1000
     paths = start_clients(cluster, network, options, template, submissions, deadline_s, seed)
+    await asyncio.sleep(deadline_s - max(options.burst_s, options.fault_lead_s) - time.monotonic())
+    nodes = {name: psutil.Process(processes.get_pid(name)) for name in cluster.names}
+    initial_sizes = {name: read_received_size(node) for name, node in nodes.items()}
     with contextlib.ExitStack() as stack:
         if options.fault:
             await asyncio.sleep(deadline_s - options.fault_lead_s - time.monotonic())
@@ -222,8 +231,10 @@ async def run_round(cluster, network, options, seed):
             getattr(processes, f"{options.fault}_node")(cluster.names.pop())
         await cluster.wait_for_status(lambda status: status.phase is not Phase.REVEAL)
         seal_s = time.monotonic() - deadline_s
-    nodes = [psutil.Process(processes.get_pid(name)) for name in cluster.names]
-    cpu_s = sum(sum(node.cpu_times()[:2]) for node in nodes) / len(nodes)
+    cpu_s = np.mean([sum(nodes[name].cpu_times()[:2]) for name in cluster.names])
+    received_size = sum(
+        read_received_size(nodes[name]) - initial_sizes[name] for name in cluster.names
+    )
     values = decode_update(cluster.spec, PARAMETERS.training.shard_sequence_count, template)[0]
     compute_sum = cluster.compute_sum
 
@@ -270,7 +281,9 @@ async def run_round(cluster, network, options, seed):
     p50, p99 = np.percentile(latencies_s[np.isfinite(latencies_s)], [50, 99])
     print(
         f"refused {len(refused_leads_s)} of {options.workers} "
-        f"(sent in the last {refused_leads_s.max(initial=0):.2f} s); "
+        f"(sent in the last {refused_leads_s.max(initial=0):.2f} s; "
+        f"send-by is at {(status.reveal_deadline_ms - status.send_by_ms) / 1000:.2f} s); "
+        f"nodes received each update {received_size / options.workers / len(template):.2f} times; "
         f"acknowledged p50 {p50:.2f} s, p99 {p99:.2f} s; {cpu_s:.1f} CPU s per node at the seal; "
         f"after the deadline: seal {seal_s:.2f} s, last read {np.nanmax(reads_s):.2f} s; "
         f"step to finality {final_s - await recipe_time:.2f} s; "

@@ -139,16 +139,27 @@ async def measure_phases(directory, options):
             os.sched_setaffinity(thread.id, sorted(os.sched_getaffinity(0))[: options.cores])
         jobs = ((index, item, list_read_blobs(index)) for index, item in enumerate(submissions))
 
+        def measure_cpu_s():
+            """Return the CPU time of the processes, and that of their event loops."""
+            loops = [
+                item
+                for process in processes
+                for item in process.threads()
+                if item.id == process.pid
+            ]
+            total_s = sum(sum(item.cpu_times()[:2]) for item in processes)
+            return np.array([total_s, sum(item.user_time + item.system_time for item in loops)])
+
         def run_phase():
             batches = [[next(jobs) for _ in range(options.reveals)] for _ in clients]
-            start_s, cpu_s = time.monotonic(), -sum(sum(item.cpu_times()[:2]) for item in processes)
+            start_s, cpu_s = time.monotonic(), -measure_cpu_s()
             with ThreadPoolExecutor(client_count) as executor:
                 list(executor.map(Client.run_jobs, clients, batches))
             duration_s = time.monotonic() - start_s
-            cpu_s += sum(sum(item.cpu_times()[:2]) for item in processes)
+            cpu_s += measure_cpu_s()
             for path in directory.glob("nodes/*/blobs-v1/[su]*/*"):
                 path.unlink()
-            return 1000 * cpu_s / phase_length, phase_length * options.update_mb / duration_s
+            return *(1000 * cpu_s / phase_length), phase_length * options.update_mb / duration_s
 
         return [await asyncio.to_thread(run_phase) for _ in range(options.phases + 1)][1:]
 
@@ -171,7 +182,8 @@ def main():
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         phases = asyncio.run(measure_phases(Path(directory).resolve(), options))
-    for values, unit in zip(zip(*phases, strict=True), ["CPU ms per reveal", "MB/s"], strict=True):
+    units = ["CPU ms per reveal", "of them on event loops", "MB/s"]
+    for values, unit in zip(zip(*phases, strict=True), units, strict=True):
         print(f"{statistics.median(values):.1f} {unit} ({min(values):.0f}-{max(values):.0f})")
 
 
