@@ -9,7 +9,9 @@ import math
 import os
 import shutil
 import sys
+import threading
 import time
+from collections import deque
 from collections.abc import AsyncGenerator, Callable
 from concurrent.futures import Future, ThreadPoolExecutor
 from pathlib import Path
@@ -33,7 +35,7 @@ _SPEED_PROBE_SIZE = 2**20
 _WRITEBACK_ERRORS = (errno.EIO, errno.ENOSPC, errno.EDQUOT)
 _MAX_BUFFERED_CHUNKS = 512  # at most IOV_MAX
 _WRITEBACK_SIZE = 2**22  # after this many bytes of a file, the disk starts to write them
-# Uploads wait for a write slot, which bounds the bytes hashed per iteration of the event loop. A
+# Uploads wait for a write slot, which bounds the bytes read per iteration of the event loop. A
 # saturated node therefore still sends heartbeats and answers small requests promptly.
 _WRITE_SLOT_COUNT = 8
 _WRITE_THREAD_COUNT = 4
@@ -185,6 +187,8 @@ class PartialFile:
         self._descriptor: int | None = None  # kept open: each system call hands over the GIL
         self._writeback_offset = 0
         self._hasher = blake3()
+        self._unhashed_chunks = deque[bytes]()
+        self._hash_lock = threading.Lock()  # never held during a disk operation
         self._chunks: list[bytes] = []
         self._buffered_size = 0
         self._write: asyncio.Future[None] | None = None
@@ -205,11 +209,12 @@ class PartialFile:
 
     def get_blob(self) -> BlobRef:
         """Return the digest and size of the bytes appended so far."""
+        self._hash_chunks()
         return BlobRef(self._hasher.hexdigest(), self.size)
 
     def append(self, chunk: bytes) -> None:
         """Buffer `chunk`. Await `drain` before appending much more."""
-        self._hasher.update(chunk)
+        self._unhashed_chunks.append(chunk)
         self._chunks.append(chunk)
         self._buffered_size += len(chunk)
         self.size += len(chunk)
@@ -261,6 +266,12 @@ class PartialFile:
             os.close(self._descriptor)
             self.path.unlink(missing_ok=True)
 
+    def _hash_chunks(self) -> None:
+        """Each write calls this in its thread, so the event loop hashes only the last buffer."""
+        with self._hash_lock:
+            while self._unhashed_chunks:
+                self._hasher.update(self._unhashed_chunks.popleft())
+
     def _write_chunks(self, chunks: list[bytes], end_offset: int) -> None:
         if self._descriptor is None:
             self._descriptor = os.open(self.path, os.O_WRONLY | os.O_CREAT | os.O_EXCL, 0o666)
@@ -286,6 +297,7 @@ class PartialFile:
         """Pass the buffer to a thread; return False if the file is discarded."""
 
         def write_chunks() -> None:
+            self._hash_chunks()
             self._write_chunks(chunks, end_offset)
             if consume_chunks is not None:
                 consume_chunks(offset, chunks)
