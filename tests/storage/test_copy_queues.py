@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import math
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
@@ -109,17 +108,39 @@ async def test_peer_that_reports_a_longer_backlog_gets_no_copies_for_a_while(
 
 
 def test_unread_reveals_count_as_a_backlog(clock):
-    assert NodeBacklog(lambda: 2.0).excess_s == 2
+    assert NodeBacklog(lambda: 2.0, list).excess_s == 2
 
 
-def test_only_a_backlog_beyond_that_of_the_peers_is_an_excess(clock):
-    backlog = NodeBacklog(float)
+def test_only_a_backlog_beyond_that_of_the_fastest_live_peer_is_an_excess(clock):
+    copier = create_copier(2, 0)
+    backlog = copier.backlog
     with backlog.track_operation("reveal"):
         clock.now_s += 5
         assert backlog.excess_s == 5
-        backlog.peer_ages_s.extend([3.0, 4.0] * 2)
+        for name, age_s in {"b0": 3.0, "c0": 4.0, "b1": 0.0}.items():
+            copier.record_peer_backlog(name, age_s)
+        assert backlog.excess_s < 0
+        copier.record_peer_backlog("b0", 0.5)
+        assert backlog.excess_s == 4
+        clock.now_s += 1  # by now, that peer may be one second further behind too
+        assert backlog.excess_s == 4
+        copier._context.peers.health.down_names = frozenset({"b0"})
         assert backlog.excess_s < 0
     assert backlog.age_s == 0
+
+
+async def test_lagging_node_asks_its_peers_for_their_backlogs_and_reports_its_peak(monkeypatch):
+    monkeypatch.setattr(timing, "HAND_OFF_POLL_S", 0.01)
+    copier = create_copier(2, 0)
+    copier._context.peers.send_request = send_request = AsyncMock(return_value=100.0)
+    task = asyncio.create_task(copier.monitor_backlogs())
+    await asyncio.sleep(0.05)
+    send_request.assert_not_called()
+    with copier.backlog.track_operation("reveal", 60):
+        await wait_until(lambda: copier.backlog.is_shared)
+    task.cancel()
+    assert {call.args[0] for call in send_request.call_args_list} == {"b0", "c0"}
+    assert copier.backlog.peak_age_s >= 60 > copier.backlog.age_s
 
 
 async def test_waiting_copy_is_not_stalled_while_a_running_one_advances(clock):
@@ -181,15 +202,40 @@ async def test_small_updates_share_the_batch_after_the_running_one(monkeypatch):
 
 async def test_reveal_that_is_logged_while_it_waits_is_not_copied(monkeypatch):
     monkeypatch.setattr(reveal_copies, "_MAX_RUNNING_BATCHES", 1)
-    monkeypatch.setattr(reveal_copies, "LOG_TIMEOUT_S", -1)
+    monkeypatch.setattr(reveal_copies, "LOG_TIMEOUT_S", 0.01)
     is_released, names = block_copies(copier := create_copier(1, 100))
-    check_receipt = AsyncMock(return_value="receipt")
-    results = asyncio.gather(store_reveal(copier), store_reveal(copier, None, check_receipt))
+    running = asyncio.create_task(store_reveal(copier))
     await wait_until(lambda: len(names) == 2)
-    check_receipt.assert_not_awaited()
+    assert await store_reveal(copier, None, AsyncMock(return_value="receipt")) == ()
     is_released.set()
-    assert await results == [("a0", "b0", "c0"), ()]
+    assert await running == ("a0", "b0", "c0")
     assert len(names) == 2
+
+
+async def test_running_copies_end_when_another_node_logs_the_reveal(monkeypatch):
+    monkeypatch.setattr(reveal_copies, "LOG_TIMEOUT_S", 0.01)
+    _, names = block_copies(copier := create_copier(1, 100))
+
+    async def check_receipt():
+        return len(names) == 2
+
+    assert await store_reveal(copier, None, check_receipt) == ()
+    await wait_until(lambda: not any(queue.backlog.age_s for queue in copier._queues.values()))
+
+
+async def test_hedge_that_was_too_early_follows_near_the_deadline():
+    async def send_request(name, *arguments, **options):
+        return await asyncio.Future() if name == "b0" else 0.0
+
+    copier = create_copier(2, 10_000)
+    copier._context.peers.send_request = send_request
+    copier._context.parameters = Parameters(storage_timeout_ms=600_000)  # the general rule waits
+    copier._confirm_hedge = Mock(wraps=copier._confirm_hedge)
+    task = asyncio.create_task(store_reveal(copier))
+    await wait_until(lambda: copier._confirm_hedge.called)
+    assert not task.done()
+    copier._transfers.ingress.get_remaining_s = float
+    assert set(await asyncio.wait_for(task, 60)) == {"a0", "b1", "c0"}
 
 
 @pytest.mark.parametrize("silent_names", [{"b0"}, {"b0", "b1", "b2"}])
@@ -206,18 +252,19 @@ async def test_silent_peers_are_replaced_although_no_other_reveal_advances(silen
 
 
 @pytest.mark.parametrize(
-    ("peer_age_s", "size", "is_handed_off"),
-    [(0, 10**6, True), (2, 10**6, False), (0, 10**7, False)],
+    ("peer_ages_s", "size", "is_handed_off"),
+    [((0, 0), 10**6, True), ((0, 9), 10**6, True), ((2, 2), 10**6, False), ((0, 0), 10**7, False)],
 )
-async def test_only_a_small_reveal_is_handed_off_and_only_if_no_peer_lags(
-    clock, peer_age_s, size, is_handed_off
+async def test_only_a_small_reveal_is_handed_off_and_not_if_all_peers_lag(
+    clock, peer_ages_s, size, is_handed_off
 ):
     copier = create_copier(2, 0)
-    copier.backlog.peer_ages_s.extend([peer_age_s] * 4)
-    assert copier._confirm_hedge(6, "b0") == (not peer_age_s)
+    for name, age_s in zip(("b0", "c0"), peer_ages_s, strict=True):
+        copier.record_peer_backlog(name, age_s)
+    assert copier._confirm_hedge(6, "b0") == (not min(peer_ages_s))
     receiver = RevealReceiver(copier._context, copier, Mock(), Mock(), Mock())
-    reveal = Mock(read_lag_s=0, is_handed_off=False)
+    reveal = Mock(upload_s=0, is_handed_off=False, message=Mock(body=Mock(size=size)))
     with copier.backlog.track_operation("other reveal", 60), contextlib.suppress(RefusedError):
         assert not copier._confirm_hedge(6, "b0")
-        receiver._hand_off_if_lagging(reveal, Mock(file=Mock(size=size), start_s=math.inf))
+        receiver._hand_off_if_lagging(reveal)
     assert reveal.is_handed_off == is_handed_off

@@ -18,15 +18,13 @@ from dataclasses import dataclass, field
 from functools import partial
 from typing import Any
 
-import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
 from hearthline.client.reveal_sender import UploadState
 from hearthline.client.storage_transport import CHUNK_SIZE
-from hearthline.client.timing import MAX_BACKLOG_MS
 from hearthline.pool.files import compute_blob_ref
-from hearthline.protocol.crypto import Count, PublicKey, Signed
+from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -39,31 +37,20 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.description import PreviewCache
 from hearthline.storage.disk import WRITE_BUFFER_SIZE
 from hearthline.storage.heartbeat import HeartbeatLogger
-from hearthline.storage.ingress import Ingress, has_received_body
+from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.orphans import RevealKey, Stamp, fetch_stamps_ms, get_reveal_key
+from hearthline.storage.redirects import MAX_HANDED_OFF_SIZE, RedirectPolicy, RevealQuery
 from hearthline.storage.reveal_copies import MAX_BATCHED_SIZE, RevealCopier, RevealCopies
 from hearthline.storage.unchecked import UncheckedLimit
 from hearthline.storage.upload import IncompleteUploads, Precheck, StageTimer, Upload
-from hearthline.timing import CHECK_INTERVAL_S, POLL_INTERVAL_S, STALL_TIMEOUT_S
+from hearthline.timing import CHECK_INTERVAL_S, POLL_INTERVAL_S
 
 MAX_UNCHECKED_UPLOADS = 4096  # that have bytes, and wait for a coordinator's check
 MAX_REQUESTS_PER_REVEAL = 64
 MAX_INTERRUPTED_UPLOADS = 1024  # kept for resumption; connections bound the active ones
 
-_MAX_HANDED_OFF_SIZE = 2**23  # with larger updates, links are the limit, and reports of peers late
 _MIN_FORWARDED_SIZE = 4 * WRITE_BUFFER_SIZE  # a smaller update fits into one round trip anyway
-
-
-class RevealQuery(msgspec.Struct, frozen=True):
-    """With `may_redirect` or `max_backlog_ms`, the sender prefers another node to a busy one."""
-
-    offset: Count = 0
-    may_redirect: bool = False
-    max_backlog_ms: Count | None = None
-    previous_node: str = ""  # to which the worker has sent the same reveal, perhaps in time
-    is_optional: bool = False  # another node has all bytes, so only an idle one takes them
-    report_ms: Count | None = None  # the interval of `ProgressReporter`
 
 
 @dataclass(eq=False)
@@ -74,6 +61,7 @@ class _StampedReveal:
     copies: RevealCopies
     timer: StageTimer = field(default_factory=StageTimer)
     read_lag_s: float = 0.0  # from the arrival of its last byte until the node had read that
+    upload_s: float = 0.0  # from the start of its upload until that arrival
     previous_node: str = ""
     is_handed_off: bool = False  # the node stores it only if no other has after `HAND_OFF_S`
     task: asyncio.Task[Signed[Receipt]] = field(init=False)
@@ -98,6 +86,7 @@ class RevealReceiver:
         self._arrivals_ms = heartbeats.planner.reveal_arrivals_ms
         self._ingress = ingress
         self._previews = previews
+        self._redirects = RedirectPolicy(context, copier, ingress)
         self._unchecked_limit = UncheckedLimit(context.store.disk, MAX_UNCHECKED_UPLOADS)
         self._request_limit = ConcurrencyLimit(MAX_REQUESTS_PER_REVEAL, "requests per reveal")
         self._incomplete = IncompleteUploads(context, MAX_INTERRUPTED_UPLOADS)
@@ -112,13 +101,14 @@ class RevealReceiver:
     ) -> Signed[Receipt]:
         """Receive the update's bytes from `query.offset` on, and return its receipt."""
         context, key = self._context, get_reveal_key(message)
+        may_move = query.may_redirect and not query.previous_node
         context.check_signature(message)
         check_body_size(request, max(0, message.body.size - query.offset))
         await self._ingress.wait_for_timely_bytes(self._ingress.get_arrival_ms(request))
         with self._request_limit.acquire_slot(key):
             await self._ingress.wait_for_earlier_bytes(request, key)
             if key not in self._stamped:
-                self._check_load(request, query)
+                self._redirects.check_load(request, query, self._count_uncopied_reveals)
                 precheck = context.start_task(self._check_reveal(message))
                 knows_job = context.has_seen_round(key[0])
                 try:
@@ -131,30 +121,22 @@ class RevealReceiver:
                         raise RefusedError(ErrorCode.UNAVAILABLE, text) from error
                     raise
                 self._stamp_upload(upload, precheck)
-                if query.may_redirect and not query.previous_node:
-                    self._hand_off_if_lagging(self._stamped[key], upload)
+                if may_move:
+                    self._hand_off_if_lagging(self._stamped[key])
             reveal = self._stamped[key]
             if reveal.message.body != message.body:
                 raise RefusedError(ErrorCode.UNAVAILABLE, "another reveal of this key is pending")
             reveal.previous_node = query.previous_node or reveal.previous_node
             copy_error = reveal.next_copy_error
             futures: list[asyncio.Future[Any]] = [reveal.task, copy_error]
-            await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
+            wait = partial(asyncio.wait, futures, return_when=asyncio.FIRST_COMPLETED)
+            may_move &= message.body.size > MAX_BATCHED_SIZE  # else a move costs more than a copy
+            while not (await wait(timeout=timing.HAND_OFF_POLL_S if may_move else None))[0]:
+                if self._is_delayed(reveal):
+                    self._hand_off_if_lagging(reveal)
             if not reveal.task.done():
                 raise RefusedError.from_refusal(copy_error.result().refusal)
             return reveal.task.result()
-
-    def _check_load(self, request: web.Request, query: RevealQuery) -> None:
-        """Send the worker to another node if it allows that, and this one would delay it."""
-        if query.is_optional and (age_s := self._copier.backlog.age_s) > MAX_BACKLOG_MS / 1000:
-            raise RefusedError(ErrorCode.OVERLOADED, f"the node is {age_s:.1f} s behind")
-        if query.may_redirect and self._ingress.get_remaining_s() > STALL_TIMEOUT_S:
-            self._context.check_link()
-        if query.may_redirect and not has_received_body(request):
-            self._ingress.check_capacity(request.content_length or 0)
-        if query.max_backlog_ms is not None:
-            uncopied_count = sum(item.copy_scope is not None for item in self._stamped.values())
-            self._ingress.check_backlog(uncopied_count, self._backlog_ms, query.max_backlog_ms)
 
     async def _check_reveal(self, message: Signed[Reveal]) -> Signed[Receipt] | None:
         """Return the receipt of a logged reveal and None for an acceptable one, or refuse it."""
@@ -171,7 +153,8 @@ class RevealReceiver:
             await self._unchecked_limit.reserve_bytes(precheck, size)
             if precheck.done() and not is_decided() and upload.has_request:
                 self._heartbeats.planner.allowances.record_progress(upload.key, upload.file.size)
-                if seeds := self._context.get_seeds(message.body.round_number):
+                seeds = self._context.get_seeds(message.body.round_number)
+                if seeds and not self._redirects.may_hand_off(message.body.size):
                     upload.start_description(seeds)
                 self._forward_upload(upload)
 
@@ -237,20 +220,16 @@ class RevealReceiver:
         now_ms = self._context.coordinator.get_max_pool_time_ms() or 0
         read_lag_s = max(0, now_ms - upload.arrival_ms) / 1000
         reveal = _StampedReveal(upload.message, upload.copies, upload.timer, read_lag_s)
+        reveal.upload_s = time.monotonic() - upload.start_s - read_lag_s
         store_reveal = partial(self._store_upload, reveal, upload)
         arrival_ms = self._heartbeats.planner.allowances.stamp_reveal(upload.key, upload.arrival_ms)
         self._start_decision(reveal, arrival_ms, precheck, store_reveal)
         reveal.task.add_done_callback(lambda _: upload.close())
 
-    def _hand_off_if_lagging(self, reveal: _StampedReveal, upload: Upload) -> None:
-        """Send the worker to a node that borrows the stamp, which costs this one almost nothing."""
-        if upload.file.size > _MAX_HANDED_OFF_SIZE or self._copier.backlog.is_shared:
-            return
-        upload_s = time.monotonic() - upload.start_s - reveal.read_lag_s
-        if (backlog_ms := self._backlog_ms) > MAX_BACKLOG_MS and 2 * upload_s < timing.HAND_OFF_S:
+    def _hand_off_if_lagging(self, reveal: _StampedReveal) -> None:
+        if refusal := self._redirects.find_hand_off(reveal.message.body.size, reveal.upload_s):
             reveal.is_handed_off = True
-            text = f"the node is {backlog_ms} ms behind; name it as previous_node at another"
-            raise RefusedError(ErrorCode.OVERLOADED, text)
+            raise refusal
 
     async def adopt_reveal(self, entry: RevealEntry) -> None:
         """Finish the reveal of `entry`, which is in the store, unless it is logged."""
@@ -445,15 +424,17 @@ class RevealReceiver:
             remaining_ms,
             self._heartbeats.planner.worker_contact_ms,
             self._heartbeats.planner.allowances.has_allowance(key),
-            self._backlog_ms if reveal and reveal.copies in self._copier.backlog else 0,
+            self._redirects.backlog_ms if reveal and self._is_delayed(reveal) else 0,
             reveal is not None and "copies" in reveal.timer.stages_ms,
         )
 
-    @property
-    def _backlog_ms(self) -> int:
-        """For how much longer than normal, and than at the peers, reveals wait for a first copy."""
-        copier = self._copier
-        return max(0, int(1000 * (copier.backlog.excess_s - copier.normal_backlog_s)))
+    def _count_uncopied_reveals(self) -> int:
+        return sum(reveal.copy_scope is not None for reveal in self._stamped.values())
+
+    def _is_delayed(self, reveal: _StampedReveal) -> bool:
+        """Return whether `reveal` waits for a copy. Of a large one, only the first copy counts."""
+        is_small = reveal.message.body.size <= MAX_HANDED_OFF_SIZE
+        return reveal.copies in self._copier.backlog or (is_small and reveal.copy_scope is not None)
 
     def _lower_stamp(self, key: RevealKey, arrival_ms: int) -> None:
         if key in self._arrivals_ms:  # else the round is sealed
