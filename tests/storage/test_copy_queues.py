@@ -108,39 +108,17 @@ async def test_peer_that_reports_a_longer_backlog_gets_no_copies_for_a_while(
 
 
 def test_unread_reveals_count_as_a_backlog(clock):
-    assert NodeBacklog(lambda: 2.0, list).excess_s == 2
+    assert NodeBacklog(lambda: 2.0).excess_s == 2
 
 
-def test_only_a_backlog_beyond_that_of_the_fastest_live_peer_is_an_excess(clock):
-    copier = create_copier(2, 0)
-    backlog = copier.backlog
+def test_only_a_backlog_beyond_that_of_the_peers_is_an_excess(clock):
+    backlog = NodeBacklog(float)
     with backlog.track_operation("reveal"):
         clock.now_s += 5
         assert backlog.excess_s == 5
-        for name, age_s in {"b0": 3.0, "c0": 4.0, "b1": 0.0}.items():
-            copier.record_peer_backlog(name, age_s)
-        assert backlog.excess_s < 0
-        copier.record_peer_backlog("b0", 0.5)
-        assert backlog.excess_s == 4
-        clock.now_s += 1  # by now, that peer may be one second further behind too
-        assert backlog.excess_s == 4
-        copier._context.peers.health.down_names = frozenset({"b0"})
+        backlog.peer_ages_s.extend([3.0, 4.0] * 2)
         assert backlog.excess_s < 0
     assert backlog.age_s == 0
-
-
-async def test_lagging_node_asks_its_peers_for_their_backlogs_and_reports_its_peak(monkeypatch):
-    monkeypatch.setattr(timing, "HAND_OFF_POLL_S", 0.01)
-    copier = create_copier(2, 0)
-    copier._context.peers.send_request = send_request = AsyncMock(return_value=100.0)
-    task = asyncio.create_task(copier.monitor_backlogs())
-    await asyncio.sleep(0.05)
-    send_request.assert_not_called()
-    with copier.backlog.track_operation("reveal", 60):
-        await wait_until(lambda: copier.backlog.is_shared)
-    task.cancel()
-    assert {call.args[0] for call in send_request.call_args_list} == {"b0", "c0"}
-    assert copier.backlog.peak_age_s >= 60 > copier.backlog.age_s
 
 
 async def test_waiting_copy_is_not_stalled_while_a_running_one_advances(clock):
@@ -252,16 +230,15 @@ async def test_silent_peers_are_replaced_although_no_other_reveal_advances(silen
 
 
 @pytest.mark.parametrize(
-    ("peer_ages_s", "size", "is_handed_off"),
-    [((0, 0), 10**6, True), ((0, 9), 10**6, True), ((2, 2), 10**6, False), ((0, 0), 10**7, False)],
+    ("peer_age_s", "size", "is_handed_off"),
+    [(0, 10**6, True), (2, 10**6, False), (0, 10**7, False)],
 )
-async def test_only_a_small_reveal_is_handed_off_and_not_if_all_peers_lag(
-    clock, peer_ages_s, size, is_handed_off
+async def test_only_a_small_reveal_is_handed_off_and_only_if_no_peer_lags(
+    clock, peer_age_s, size, is_handed_off
 ):
     copier = create_copier(2, 0)
-    for name, age_s in zip(("b0", "c0"), peer_ages_s, strict=True):
-        copier.record_peer_backlog(name, age_s)
-    assert copier._confirm_hedge(6, "b0") == (not min(peer_ages_s))
+    copier.backlog.peer_ages_s.extend([peer_age_s] * 4)
+    assert copier._confirm_hedge(6, "b0") == (not peer_age_s)
     receiver = RevealReceiver(copier._context, copier, Mock(), Mock(), Mock())
     reveal = Mock(upload_s=0, is_handed_off=False, message=Mock(body=Mock(size=size)))
     with copier.backlog.track_operation("other reveal", 60), contextlib.suppress(RefusedError):

@@ -6,7 +6,6 @@ import pytest
 
 from hearthline.client.reveal_sender import UploadState
 from hearthline.client.timing import MAX_BACKLOG_MS
-from hearthline.protocol.errors import RefusedError
 from tests.support.disk_faults import inject_fault, start_faulty_storage
 from tests.support.refusals import get_refusal_code
 from tests.support.storage_cluster import read_raw_response, run_cluster, wait_until
@@ -99,18 +98,3 @@ async def test_lagging_node_hands_a_reveal_off_and_logs_it_if_no_other_node_does
         path = f"/v1/reveals?previous_node={RECEIVER}"
         assert await cluster.put_message("storage-1", path, moved.reveal, moved.data)
         await cluster.wait_for_status(lambda status: status.reveal_count == 3)
-
-
-async def test_reveal_that_already_waits_for_its_copies_is_handed_off(tmp_path):
-    async with run_cluster(tmp_path, 3, 100_000, start_storage=start_faulty_storage) as cluster:
-        (item,) = await cluster.open_reveal_window(storage_timeout_ms=600_000)
-        faults = [
-            inject_fault(cluster, name, "block-fsync", item.blob.digest)
-            for name in cluster.names[1:]
-        ]
-        path = "/v1/reveals?may_redirect=1"
-        with pytest.raises(RefusedError, match="name it as previous_node"):
-            await cluster.put_message(RECEIVER, path, item.reveal, item.data)
-        for fault in faults:
-            fault.unlink()
-        await cluster.wait_for_status(lambda status: status.reveal_count == 1)

@@ -42,7 +42,7 @@ class UploadState(msgspec.Struct, frozen=True):
     remaining_ms: int = 0  # at least, until the deadline of the open reveal window
     worker_contact_ms: int = 0  # for peers: the latest pool time with a worker and without the log
     has_allowance: bool = False  # a fault of most storage hosts lets it end past the deadline
-    backlog_ms: int = 0  # beyond that of the node's peers, while this reveal waits for copies
+    backlog_ms: int = 0  # beyond that of the node's peers, while none of them has this reveal
     is_copied: bool = False  # its replicas can log it if the node fails
 
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import statistics
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Hashable, Iterable, Iterator
@@ -15,7 +16,7 @@ MAX_HEDGE_COUNT = 2
 
 _HEDGE_FACTOR = 3
 _LAG_FACTOR = 2  # an overload that all nodes share moves no work
-_PEAK_SAMPLE_COUNT = 8  # the age falls to 0 whenever the oldest reveal leaves
+_PEER_SAMPLE_COUNT = 4
 _REPORT_LIFETIME_S = 3.0  # a peer that gets no copies sends no newer one
 
 
@@ -51,14 +52,10 @@ class Backlog:
 class NodeBacklog(Backlog):
     """The reveals that have reached a node, and no peer yet. It may not even have read them."""
 
-    def __init__(
-        self, get_read_lag_s: Callable[[], float], list_peer_names: Callable[[], Iterable[str]]
-    ) -> None:
+    def __init__(self, get_read_lag_s: Callable[[], float]) -> None:
         super().__init__()
         self._get_read_lag_s = get_read_lag_s
-        self._list_peer_names = list_peer_names
-        self._samples_s = deque[float](maxlen=_PEAK_SAMPLE_COUNT)
-        self._reports: dict[str, tuple[float, float]] = {}  # each peer's peak age, and its time
+        self.peer_ages_s = deque([0.0], _PEER_SAMPLE_COUNT)  # as the latest copies returned them
 
     @property
     def age_s(self) -> float:
@@ -66,32 +63,14 @@ class NodeBacklog(Backlog):
         return max(super().age_s, self._get_read_lag_s())
 
     @property
-    def peak_age_s(self) -> float:
-        """The largest recent `age_s`, which the node reports to its peers."""
-        return max(self.age_s, *self._samples_s, 0.0)
-
-    @property
     def excess_s(self) -> float:
-        """By how much the node is further behind than its fastest peer can be by now."""
-        now_s, reports = time.monotonic(), self._list_reports()
-        limits_s = (_LAG_FACTOR * age_s + now_s - time_s for age_s, time_s in reports)
-        return self.age_s - min(limits_s, default=0.0)
+        """By how much the node is further behind than its peers."""
+        return self.age_s - _LAG_FACTOR * max(self.peer_ages_s)
 
     @property
     def is_shared(self) -> bool:
-        """Whether all peers lag too, so that moving a reveal would only send its bytes again."""
-        return 1000 * min((age_s for age_s, _ in self._list_reports()), default=0) > MAX_BACKLOG_MS
-
-    def record_sample(self) -> None:
-        """Count the present age toward `peak_age_s`."""
-        self._samples_s.append(self.age_s)
-
-    def record_report(self, name: str, age_s: float) -> None:
-        """Note the `peak_age_s` that the node `name` has just returned."""
-        self._reports[name] = (age_s, time.monotonic())
-
-    def _list_reports(self) -> list[tuple[float, float]]:
-        return [self._reports[name] for name in self._list_peer_names() if name in self._reports]
+        """Whether peers lag too, so that moving a reveal would only send its bytes again."""
+        return 1000 * statistics.median_high(self.peer_ages_s) > MAX_BACKLOG_MS
 
 
 class PeerQueue:

@@ -45,7 +45,7 @@ from hearthline.storage.progress import ProgressReporter
 from hearthline.storage.redirects import RevealQuery
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice
 from hearthline.storage.restore import RestoreLimit, UpdateLocator, find_recorded_blob
-from hearthline.storage.reveal_copies import BACKLOG_PATH, REVEAL_COPIES_PATH
+from hearthline.storage.reveal_copies import REVEAL_COPIES_PATH
 from hearthline.storage.store import PERMANENT, BlobKind, Copyset, Location
 from hearthline.storage.transfers import TransferKind
 
@@ -117,7 +117,6 @@ class StorageServer:
                 web.post("/v1/blobs/{digest}/scrub", self._scrub_blob),
                 web.put("/internal/v1/files/{digest}", self._put_public_file),
                 web.put("/internal/v1/replicas/{digest}", self._put_replica),
-                web.get(BACKLOG_PATH, self._get_backlog),
                 web.put(REVEAL_COPIES_PATH, self._put_reveal_copies),
                 web.post("/internal/v1/replicas/{digest}", self._retain_replica),
                 web.get("/internal/v1/copysets/{digest}", self._get_copyset),
@@ -325,11 +324,7 @@ class StorageServer:
         self._node.orphans.record_copies(reveals)
         if blob is not None:
             await self._context.store.sync_blob(blob.digest)
-        return service.encode_response(self._node.copier.backlog.peak_age_s)
-
-    async def _get_backlog(self, request: web.Request) -> web.Response:
-        self._require_peer(request)
-        return service.encode_response(self._node.copier.backlog.peak_age_s)
+        return service.encode_response(self._node.copier.backlog.age_s)
 
     async def _retain_replica(self, request: web.Request) -> web.Response:
         self._require_peer(request)

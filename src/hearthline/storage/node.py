@@ -88,7 +88,6 @@ async def _run_loops(node: NodeComponents) -> None:
             reachability.probe_own_url,
             reachability.probe_network,
             node.reveals.drop_sealed_uploads,
-            node.copier.monitor_backlogs,
             node.relay.cache_round_blobs,
             node.warmer.warm_peers,
             node.links.monitor_links,

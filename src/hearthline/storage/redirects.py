@@ -17,7 +17,7 @@ from hearthline.storage.ingress import Ingress, has_received_body
 from hearthline.storage.reveal_copies import RevealCopier
 from hearthline.timing import STALL_TIMEOUT_S
 
-MAX_HANDED_OFF_SIZE = 2**23  # with larger updates, links are the limit, and reports of peers late
+_MAX_HANDED_OFF_SIZE = 2**23  # with larger updates, links are the limit, and reports of peers late
 
 
 class RevealQuery(msgspec.Struct, frozen=True):
@@ -59,15 +59,11 @@ class RedirectPolicy:
             uncopied_count = count_uncopied_reveals()
             self._ingress.check_backlog(uncopied_count, self.backlog_ms, query.max_backlog_ms)
 
-    def may_hand_off(self, size: int) -> bool:
-        """Return whether the node lags enough to hand off an update of `size` bytes."""
-        is_lagging = size <= MAX_HANDED_OFF_SIZE and self.backlog_ms > MAX_BACKLOG_MS
-        return is_lagging and not self._copier.backlog.is_shared
-
     def find_hand_off(self, size: int, upload_s: float) -> RefusedError | None:
-        """Return the refusal that hands off a reveal, if another upload of `upload_s` is faster."""
-        backlog_ms = self.backlog_ms
-        if not self.may_hand_off(size) or 2 * upload_s >= max(timing.HAND_OFF_S, backlog_ms / 1000):
+        """Return the refusal that hands off an update of `size` bytes, if the node lags alone."""
+        if size > _MAX_HANDED_OFF_SIZE or self._copier.backlog.is_shared:
+            return None
+        if (backlog_ms := self.backlog_ms) <= MAX_BACKLOG_MS or 2 * upload_s >= timing.HAND_OFF_S:
             return None
         text = f"the node is {backlog_ms} ms behind; name it as previous_node at another"
         return RefusedError(ErrorCode.OVERLOADED, text)

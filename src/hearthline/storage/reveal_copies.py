@@ -16,7 +16,7 @@ import msgspec
 from aiohttp import web
 
 from hearthline import service
-from hearthline.client.failover import REQUEST_ERRORS, NodeRequest, cancel_task
+from hearthline.client.failover import NodeRequest, cancel_task
 from hearthline.client.storage_transport import read_file, split_buffer
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import compute_digest
@@ -37,10 +37,9 @@ from hearthline.storage.disk import PartialFile
 from hearthline.storage.replication import Replicator, encode_location
 from hearthline.storage.store import Location
 from hearthline.storage.transfers import TransferQueue
-from hearthline.timing import LOG_TIMEOUT_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
+from hearthline.timing import LOG_TIMEOUT_S, STALL_TIMEOUT_S
 
 REVEAL_COPIES_PATH = "/internal/v1/reveals"
-BACKLOG_PATH = "/internal/v1/backlog"
 MAX_BATCHED_SIZE = 2**17  # of an update
 
 _MAX_BATCH_LENGTH = 16
@@ -98,7 +97,7 @@ class RevealCopier:
     def __init__(
         self, context: NodeContext, replicator: Replicator, transfers: TransferQueue
     ) -> None:
-        self.backlog = NodeBacklog(transfers.ingress.get_read_lag_s, self._list_live_peers)
+        self.backlog = NodeBacklog(transfers.ingress.get_read_lag_s)  # of `RevealCopies`
         self.get_update_location = replicator.get_update_location
         self._context = context
         self._replicator = replicator
@@ -116,31 +115,6 @@ class RevealCopier:
     def is_overloaded(self) -> bool:
         """Return whether reveals wait much longer than normal for their first copy."""
         return self.backlog.age_s > self.normal_backlog_s + STALL_TIMEOUT_S
-
-    def record_peer_backlog(self, name: str, age_s: float) -> None:
-        """Note the age of the backlog of the node `name`."""
-        self.backlog.record_report(name, age_s)
-        self._get_queue(name).record_report(age_s)
-
-    async def monitor_backlogs(self) -> None:
-        """Sample this node's backlog, and while it lags, those of its peers, until cancelled.
-
-        The answers to its copies also have them, but those are as late as the copies.
-        """
-
-        async def fetch_backlog(name: str) -> None:
-            with contextlib.suppress(*REQUEST_ERRORS):
-                async with asyncio.timeout(RESEND_TIMEOUT_S):
-                    age_s = await self._context.peers.send_request(name, "GET", BACKLOG_PATH, float)
-                self.record_peer_backlog(name, age_s)
-
-        tasks: dict[str, asyncio.Task[None]] = {}
-        while True:
-            await asyncio.sleep(timing.HAND_OFF_POLL_S)
-            self.backlog.record_sample()
-            for name in self._list_live_peers() if self.is_overloaded() else ():
-                if name not in tasks or tasks[name].done():
-                    tasks[name] = self._context.start_task(fetch_backlog(name))
 
     def start_early_copies(
         self, copies: RevealCopies, file: PartialFile, blob: BlobRef, location: Location
@@ -214,10 +188,6 @@ class RevealCopier:
             dict(zip(digests, batch.updates, strict=True)), location
         )
         return batch
-
-    def _list_live_peers(self) -> set[str]:
-        name, peers = self._context.name, self._context.peers
-        return set(peers.placement.copysets.get(name, ())) - peers.health.avoided_names - {name}
 
     def _close_batch(self, batch: _Batch) -> None:
         if self._open_batch is batch:
@@ -356,7 +326,8 @@ class RevealCopier:
         age_s = await self._context.peers.send_request(
             name, "PUT", route, float, headers=headers, data=generate_body()
         )
-        self.record_peer_backlog(name, age_s)
+        self.backlog.peer_ages_s.append(age_s)
+        queue.record_report(age_s)
 
 
 async def _wait_for_receipt(check_receipt: Callable[[], Awaitable[object]]) -> tuple[str, ...]:

@@ -40,7 +40,7 @@ from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.orphans import RevealKey, Stamp, fetch_stamps_ms, get_reveal_key
-from hearthline.storage.redirects import MAX_HANDED_OFF_SIZE, RedirectPolicy, RevealQuery
+from hearthline.storage.redirects import RedirectPolicy, RevealQuery
 from hearthline.storage.reveal_copies import MAX_BATCHED_SIZE, RevealCopier, RevealCopies
 from hearthline.storage.unchecked import UncheckedLimit
 from hearthline.storage.upload import IncompleteUploads, Precheck, StageTimer, Upload
@@ -101,7 +101,6 @@ class RevealReceiver:
     ) -> Signed[Receipt]:
         """Receive the update's bytes from `query.offset` on, and return its receipt."""
         context, key = self._context, get_reveal_key(message)
-        may_move = query.may_redirect and not query.previous_node
         context.check_signature(message)
         check_body_size(request, max(0, message.body.size - query.offset))
         await self._ingress.wait_for_timely_bytes(self._ingress.get_arrival_ms(request))
@@ -121,7 +120,7 @@ class RevealReceiver:
                         raise RefusedError(ErrorCode.UNAVAILABLE, text) from error
                     raise
                 self._stamp_upload(upload, precheck)
-                if may_move:
+                if query.may_redirect and not query.previous_node:
                     self._hand_off_if_lagging(self._stamped[key])
             reveal = self._stamped[key]
             if reveal.message.body != message.body:
@@ -129,11 +128,7 @@ class RevealReceiver:
             reveal.previous_node = query.previous_node or reveal.previous_node
             copy_error = reveal.next_copy_error
             futures: list[asyncio.Future[Any]] = [reveal.task, copy_error]
-            wait = partial(asyncio.wait, futures, return_when=asyncio.FIRST_COMPLETED)
-            may_move &= message.body.size > MAX_BATCHED_SIZE  # else a move costs more than a copy
-            while not (await wait(timeout=timing.HAND_OFF_POLL_S if may_move else None))[0]:
-                if self._is_delayed(reveal):
-                    self._hand_off_if_lagging(reveal)
+            await asyncio.wait(futures, return_when=asyncio.FIRST_COMPLETED)
             if not reveal.task.done():
                 raise RefusedError.from_refusal(copy_error.result().refusal)
             return reveal.task.result()
@@ -153,8 +148,7 @@ class RevealReceiver:
             await self._unchecked_limit.reserve_bytes(precheck, size)
             if precheck.done() and not is_decided() and upload.has_request:
                 self._heartbeats.planner.allowances.record_progress(upload.key, upload.file.size)
-                seeds = self._context.get_seeds(message.body.round_number)
-                if seeds and not self._redirects.may_hand_off(message.body.size):
+                if seeds := self._context.get_seeds(message.body.round_number):
                     upload.start_description(seeds)
                 self._forward_upload(upload)
 
@@ -424,17 +418,12 @@ class RevealReceiver:
             remaining_ms,
             self._heartbeats.planner.worker_contact_ms,
             self._heartbeats.planner.allowances.has_allowance(key),
-            self._redirects.backlog_ms if reveal and self._is_delayed(reveal) else 0,
+            self._redirects.backlog_ms if reveal and reveal.copies in self._copier.backlog else 0,
             reveal is not None and "copies" in reveal.timer.stages_ms,
         )
 
     def _count_uncopied_reveals(self) -> int:
         return sum(reveal.copy_scope is not None for reveal in self._stamped.values())
-
-    def _is_delayed(self, reveal: _StampedReveal) -> bool:
-        """Return whether `reveal` waits for a copy. Of a large one, only the first copy counts."""
-        is_small = reveal.message.body.size <= MAX_HANDED_OFF_SIZE
-        return reveal.copies in self._copier.backlog or (is_small and reveal.copy_scope is not None)
 
     def _lower_stamp(self, key: RevealKey, arrival_ms: int) -> None:
         if key in self._arrivals_ms:  # else the round is sealed

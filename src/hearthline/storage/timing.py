@@ -7,7 +7,6 @@ STATUS_LAG_S = 0.4  # by which a client may learn of a status before this node d
 COPY_BACKLOG_S = 1.2  # of link time in concurrent reveals; with more, all finish late together
 MAX_EARLY_COPY_S = 2.0  # by which a copy begins before the expected end of its reveal
 HAND_OFF_S = 2.0  # for a new connection between continents, an upload, its copies and the log
-HAND_OFF_POLL_S = 0.25  # of a reveal that waits for its copies; a quarter of the allowed backlog
 COPY_HEDGE_S = 0.4  # near the deadline; twice a distant copy with its fsync
 COPY_BATCH_S = 0.1  # that small updates wait for the previous batch: a distant round trip
 DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
