@@ -59,3 +59,34 @@ At 16 MB, the last variant took 11.0 s against 7.7. So redirects stay: they even
 The longer pause has no effect at these link rates, where `failover_ms` bounds it, so it is not measured.
 
 A worker that starts at a host that has just lost power is still late: it notices after 2-3 s, and no node has its bytes.
+
+## Two busy nodes in one copyset
+
+At full size, the seal still waited for a few nodes whose reveals spent up to 10 s in a queue or on copies. `--fault contend` reproduces that: nodes of one copyset
+share a core with busy processes, and each gets an eighth of it. Counters in one node, at a twentieth of a core, showed what its queue waits for:
+
+- **A busy peer looks like a general overload.** A node compares itself with the slower of its two peers, so it handed off none of 28 waiting reveals.
+- **Copies starve while the node reads.** They get one slot in four iterations, and an iteration took a large part of a second. Reads of validators had almost no share.
+- **Probes and borrowed stamps need handshakes,** up to ten a second, of 4 ms each, in a process that had 50 ms a second.
+- **A declined hedge was never considered again,** so a copy that began over 3 s before the deadline stayed in the busy peer's queue.
+
+The last is fixed. Copies now also end once another node has logged their reveal, which the node checks after 1 s and at doubling intervals. Neither is measured alone.
+
+The commit "Move reveals off a lagging node even if one of its peers lags too" has an attempt at the first, which the next commit removes. A node compared itself with its fastest peer,
+handed off reveals that already waited, and described none that it would hand off. Seal, s after the deadline, alternately on a quiet machine, seeds 1-3:
+
+| Case | Before | With the attempt and both fixes |
+|---|---|---|
+| Two busy nodes of nine; 450 reveals in 12 s | 7.8, 12.4, 9.0 | 4.7, 8.4, 9.8 |
+| One busy node | 1.3, 0.2, 5.9 | 4.0, 5.7, 5.2 |
+| No fault; 650 reveals in 8 s for six nodes and their workers on four cores | 0.5 (417 refused), 8.4, 11.6 | 12.7, 11.7, 10.2 |
+
+    python -m benchmarks.storage_burst DIRECTORY --nodes 9 --workers 450 --burst-s 12 --margin-s 0.5 --early-workers 0 --readers 3 --voters 1 \
+        --processes 3 --fault contend --fault-lead-s 12 --starved-share 0.125 --contended-nodes 2 --repeats 1 --seed SEED
+
+Its first version trusted a peer's last report, and allowed a second hand-off. In a general overload, nodes then received each update 4.0-4.9 times instead of 3.3-3.7, where 3 is the least.
+Fresh reports of a peak, discounted by their age, brought that to 3.1-3.2 in two runs. But a starved node also reads those reports late, which probably cost the case with one busy node.
+In the traces of the first version, most of the remaining tail was workers whose next node was the other busy one. Two peers are too small a sample of the pool, and no worker knows which nodes lag.
+
+**Saturated links, again.** With 60 updates of 9 MB in 12 s on six links of 170 Mbit/s, nodes received 3.5 and 3.7 times the updates' bytes, with packet headers. They refused 10 and 4 reveals,
+all of which began in the last 3.3 s, well after send-by. These two runs had that first version, whose hand-off does not apply at this size.

@@ -66,3 +66,16 @@ The goal was 5. The reads are about 40% of the rest, nearly all inside aiohttp. 
 | Drop a file's pages 2.5 s after its fsync, so that the page cache reuses them | 0.7 and 1.9 ms per MB, against 1.1 and 0.8 |
 | `O_DIRECT` | 0.3 ms per MB, about 3 ms less per reveal. But the summing validator's read would then hit a disk that large updates already fill. |
 | One segment file per round | Not built. Scrub, repair, archive and all stored pools rely on one file per digest. |
+
+## The event loop at 40 MB
+
+The loop has 68% of a node's CPU time. Of these points, OpenSSL has 20, the interpreter 16, the kernel 13, `memmove` and `malloc` 10, and BLAKE3 7.
+aiofastnet keeps the GIL in OpenSSL on purpose, so TLS can leave the loop only with another transport, which is not built.
+
+| Change | On the three loops, ms per reveal |
+|---|---|
+| **The thread that writes a buffer also hashes it** | 317, 357, 330 to 317, 300, 283, alternately on a quiet machine. The rate did not rise: 191-230 and 198-215 MB/s. |
+| TLS buffers of 16 records, instead of 2 to receive and 4 to send | 230 to 200, and 243 to 277, on a loaded machine. Not kept: the gain is within the noise, and they exceed the memory limits per connection. |
+
+In a later comparison, 0.4.0 with `--previews` and its reads took 92, 87 and 62 ms at 2.2 MB, against 45, 42 and 43. At 40 MB, it took 1,093, 1,060 and 837 ms, against 440, 470 and 493.
+The medians are 0.49 and 0.44, and the worst pairs 0.70 and 0.59. The ratios differ from those above because 0.4.0 was slower, not because the present code became faster.

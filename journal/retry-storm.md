@@ -57,4 +57,6 @@ In two other runs without the change to redirects, 168 and no reveals were refus
 - An overload still costs 30-50% more CPU per receipt, and four connections per key. While reveals keep arriving, a node reads and stamps them first, so receipts fall to
   20-50 a second and then catch up. A profile has no function above 7%; the reports take 4%.
 - A reveal that began by send-by and has no copies then gets one duplicate that no node may refuse. It adds load, but the reveal would otherwise fail with its node.
+- `client/connector.py` uses private attributes of aiohttp. The public `connect` does not tell whether it will reuse a connection, so a request would wait for a pending
+  handshake beside an idle connection. No public call takes a connection from a cancelled response, and a shielded request would still be sent after its handshake.
 - The deadline simulator models probes, and not reports.
