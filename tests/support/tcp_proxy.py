@@ -2,13 +2,16 @@
 
 import asyncio
 import contextlib
+import re
 import time
 
 from hearthline.storage.link_probes import LINK_PROBE_PATH
 from hearthline.storage.reachability import _PROBE_PATH
 
 # The number of the nodes' periodic probes depends on how long a test takes.
-_PROBE_PATHS = (LINK_PROBE_PATH.encode(), _PROBE_PATH.encode())
+_PROBE_REQUEST = re.compile(
+    rf"GET ({LINK_PROBE_PATH}|{_PROBE_PATH}) HTTP/1\.1\r\n.*?\r\n\r\n".encode(), re.DOTALL
+)
 
 
 class TcpProxy:
@@ -18,7 +21,7 @@ class TcpProxy:
         self.bytes_per_s = None
         self.throttles_downloads = True
         self.cut_after_size = None  # the next connection that sends this many bytes is closed
-        self.received_size = 0  # from clients, without the requests for `_PROBE_PATHS`
+        self.received_size = 0  # from clients, without the bytes of `_PROBE_REQUEST`
         self.is_forwarding = asyncio.Event()
         self.is_forwarding.set()
         self.exempt_marker = None  # a connection that has sent these bytes is never stalled
@@ -65,8 +68,7 @@ class TcpProxy:
                 await writer.drain()
                 if is_from_client:
                     size += len(chunk)
-                    if not any(path in chunk for path in _PROBE_PATHS):
-                        self.received_size += len(chunk)
+                    self.received_size += len(_PROBE_REQUEST.sub(b"", chunk))
                     if self.cut_after_size is not None and size >= self.cut_after_size:
                         self.cut_after_size = None
                         return
