@@ -11,6 +11,7 @@ import time
 from pathlib import Path
 
 from benchmarks.independent.client import record_history
+from benchmarks.independent.episodes import EPISODE_NAMES
 from benchmarks.independent.faults import run_nodes
 from benchmarks.independent.history import History
 from benchmarks.independent.hosts import open_virtual_hosts
@@ -36,7 +37,12 @@ def parse_arguments():
     parser.add_argument("--base-port", type=int, default=7400, help="the first port of each host")
     parser.add_argument("--round-count", type=int, default=16, help="rounds that train")
     parser.add_argument("--flood-count", type=int, default=500, help="extra keys in a flood round")
-    parser.add_argument("--schedule", choices=["periodic", "deadlines"], default="periodic")
+    parser.add_argument(
+        "--schedule", choices=["periodic", "deadlines", "matrix"], default="periodic"
+    )
+    parser.add_argument(
+        "--episodes", nargs="+", choices=EPISODE_NAMES, default=EPISODE_NAMES, help="of `matrix`"
+    )
     parser.add_argument("--fault-count", type=int, default=22)
     parser.add_argument("--first-fault-index", type=int, default=0, help="of `deadlines`")
     parser.add_argument("--fault-interval-s", type=float, default=20, help="of `periodic`")
@@ -60,6 +66,8 @@ def parse_arguments():
     options, init_arguments = parser.parse_known_args()
     if init_arguments and options.command not in ("run", "create"):
         parser.error(f"unrecognized arguments: {' '.join(init_arguments)}")
+    if options.schedule == "matrix" and not options.virtual_hosts:
+        parser.error("--schedule matrix needs --virtual-hosts")
     options.directory = options.directory.absolute()
     options.pool_directory = options.directory / "pool"
     options.output_directory = options.directory / "history"

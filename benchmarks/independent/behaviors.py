@@ -10,6 +10,8 @@ FORGED = "forged"  # has such gradients, but is not the procedure's result: no v
 MIXED = "mixed"  # honest in some rounds only
 REFUSED = "refused"  # breaks the commit-reveal protocol: no recorded reveal
 NOISE = "noise"  # no weight
+VETTED = "vetted"  # trusted by the operator, but never trains: no vested pay
+VETTED_CHEATER_COUNT = 30  # per episode; most eligible keys, so that the sample has one
 
 
 class Behavior(NamedTuple):
@@ -33,6 +35,7 @@ BEHAVIORS = {
     "shared-trainer": Behavior(FORGED, 2),
     "norm-shrinker": Behavior(MIXED, 2),
     "defector": Behavior(MIXED, 3),  # trains in the first rounds, then skips the last step
+    "vetted-cheater": Behavior(VETTED, 0),  # copies a public update in one round of an episode
     "late-committer": Behavior(REFUSED, 1, True),
     "late-last-byte": Behavior(REFUSED, 3, True, 1),
     "late-resumer": Behavior(REFUSED, 3, True, 1),
@@ -44,6 +47,11 @@ BEHAVIORS = {
     "library-worker": Behavior(NOISE, 60, False, 5),  # the same, with the standard client
     "flood": Behavior(NOISE, 0),
 }
+
+
+def list_vetted_cheaters(options, episode_index):
+    seed = f"{options.seed}/{episode_index}"
+    return [Identity(seed, "vetted-cheater", index) for index in range(VETTED_CHEATER_COUNT)]
 
 
 def list_identities(options):

@@ -128,6 +128,8 @@ def check_fallbacks(history):
         body, reason = record["body"], record["header"]["fallback_reason"]
         verdicts = {(number, item["commit"]["key"]): item["replay"] for item in body["updates"]}
         audits = {(i["target"][0], i["target"][1][0]): i["is_passed"] for i in body["audits"]}
+        if number - 1 in history.lost_rounds:
+            fallback_count = body["opening"]["parameters"]["fallback_rounds"]
         refutations = [subject for subject, verdict in disputes.items() if verdict == "refuted"]
         min_count = MIN_CONFIRMED_SHARE * plan_sample(body["opening"])[0]
         must_fall_back = (

@@ -2,6 +2,8 @@
 
 import asyncio
 import contextlib
+import dataclasses
+import itertools
 import json
 import shutil
 import sys
@@ -11,15 +13,23 @@ import msgspec
 import numpy as np
 
 from benchmarks.independent import wire
-from benchmarks.independent.behaviors import BEHAVIORS, NOISE, REFUSED, list_identities
+from benchmarks.independent.behaviors import (
+    BEHAVIORS,
+    NOISE,
+    REFUSED,
+    VETTED,
+    list_identities,
+    list_vetted_cheaters,
+)
+from benchmarks.independent.history import OPERATOR_FILE, read_events
 from benchmarks.independent.library_worker import submit_through_library
 from benchmarks.independent.nodes import read_urls
 from benchmarks.independent.observer import Observer
-from benchmarks.independent.recorder import Recorder, create_session
+from benchmarks.independent.recorder import Recorder, RoundLostError, create_session
 from benchmarks.independent.schedules import get_deadline_fault
 from benchmarks.independent.streams import StreamReader
 from benchmarks.independent.submitter import Submitter
-from benchmarks.independent.updates import PublicData, UpdateBuilder, build_noise
+from benchmarks.independent.updates import PublicData, UpdateBuilder, build_copy, build_noise
 from hearthline.client import sessions
 from hearthline.client.home import HomeClient
 from hearthline.model.kernels import set_thread_count
@@ -37,13 +47,21 @@ def has_stopped(status):
     return is_stopped and not status["pending_amount"] and not status["deferred_amount"]
 
 
+@dataclasses.dataclass
+class Job:
+    spec: dict
+    network: Network
+    training_rows: np.ndarray
+    public: PublicData | None = None
+
+
 class Client:
     def __init__(self, observer, options, tasks):
         self._observer, self._options, self._tasks = observer, options, tasks
         self._identities = list_identities(options)
         self._rng = np.random.default_rng(options.seed)
         self._model_thread = ThreadPoolExecutor(1, initializer=set_thread_count, initargs=[1])
-        self._public, self._homes = None, {}
+        self._jobs, self._homes = {}, {}
 
     async def connect_workers(self, stack):
         """Open the standard client of each `library-worker`, until `stack` closes."""
@@ -54,7 +72,7 @@ class Client:
 
     async def run_rounds(self):
         observer, number = self._observer, 0
-        await self._load_assets()
+        await self._load_job(1)
         payees = [item for item in self._identities if BEHAVIORS[item.behavior].category != NOISE]
         keys = [identity.key for identity in payees] + list(observer.genesis["stakes"])
         readers = [
@@ -83,15 +101,21 @@ class Client:
             lambda status: status["round_number"] >= number or has_stopped(status)
         )
 
-    async def _load_assets(self):
-        observer, directory = self._observer, self._options.output_directory / "base"
-        spec = observer.genesis["model"]
+    def _load_job(self, number):
+        """Return an awaitable of the `Job`, which is downloaded once."""
+        if number not in self._jobs:
+            self._jobs[number] = self._tasks.create_task(self._download_job(number))
+        return asyncio.shield(self._jobs[number])
+
+    async def _download_job(self, number):
+        observer, directory = self._observer, self._options.output_directory / f"base-{number}"
+        job = await observer.fetch_json(f"/v1/jobs/{number}") if number > 1 else observer.genesis
         directory.mkdir()
-        for name, blob in spec["base_files"].items():
+        for name, blob in job["model"]["base_files"].items():
             (directory / name).write_bytes(await observer.fetch_blob(blob))
-        self._network = Network(msgspec.convert(spec, ModelSpec), directory)
-        data = await observer.fetch_blob(observer.genesis["data"]["training"])
-        self._training_rows = wire.decode_tensor(data, "tokens")
+        network = Network(msgspec.convert(job["model"], ModelSpec), directory)
+        data = await observer.fetch_blob(job["data"]["training"])
+        return Job(job["model"], network, wire.decode_tensor(data, "tokens"))
 
     async def _set_addresses(self, identities):
         for identity in identities:
@@ -116,41 +140,65 @@ class Client:
         return await asyncio.get_running_loop().run_in_executor(self._model_thread, *call)
 
     async def _run_round(self, number):
+        """Take part in a round until it is final or lost, and settle after every second one."""
+        try:
+            async with asyncio.TaskGroup() as tasks:
+                watcher = tasks.create_task(self._raise_if_lost(number))
+                await self._submit_and_read(number)
+                watcher.cancel()
+        except* RoundLostError:
+            pass
+        if number % 2 == 0:
+            await asyncio.gather(self._settle_rewards(), self._settle_rewards())
+
+    async def _raise_if_lost(self, number):
+        await self._observer.wait_for_status(lambda _: self._observer.is_round_lost(number))
+        raise RoundLostError(number)
+
+    async def _submit_and_read(self, number):
         observer = self._observer
         opening = await observer.fetch_json(f"/v1/rounds/{number}/opening")
         if not opening["capacity"]:
             return
         if fault := get_deadline_fault(self._options, number):
             observer.recorder.append_event(kind="fault", round_number=number, fault=fault._asdict())
-        self._tasks.create_task(observer.wait_for_mean(number))
-        trainer = await self._submit_updates(opening)
+        trainer, *_ = await asyncio.gather(
+            self._submit_updates(opening),
+            observer.wait_for_mean(number),
+            observer.fetch_score_batches(number),
+        )
         await observer.wait_for_phase(number, "final")
         body, accepted_values, batches = await self._fetch_round(number)
         if accepted_values:
-            rows = np.concatenate(
-                [*([self._public.held_out_rows] if self._public else []), *batches]
-            )
-            self._public = PublicData(body["challenge"]["rules"], accepted_values, rows, trainer)
-        if number % 2 == 0:
-            await asyncio.gather(self._settle_rewards(), self._settle_rewards())
+            job = await self._load_job(opening["job_number"])
+            rows = np.concatenate([*([job.public.held_out_rows] if job.public else []), *batches])
+            job.public = PublicData(body["challenge"]["rules"], accepted_values, rows, trainer)
 
     async def _submit_updates(self, opening):
         """Run every key's round, and return the round's trainer."""
         observer, submitter = self._observer, Submitter(self._observer, opening)
-        identities, rows = list(self._identities), self._training_rows
+        job = await self._load_job(opening["job_number"])
+        identities, rows = list(self._identities), job.training_rows
+        for event in read_events(self._options.directory / OPERATOR_FILE):
+            if event["kind"] == "cheating-round" and event["first_round"] == submitter.round_number:
+                identities += list_vetted_cheaters(self._options, event["episode_index"])
         if opening["round_number"] % FLOOD_INTERVAL == 0:
             seed = f"{self._options.seed}/{opening['round_number']}"
             identities += [
                 wire.Identity(seed, "flood", i) for i in range(self._options.flood_count)
             ]
         model_users = [
-            item for item in identities if BEHAVIORS[item.behavior].category not in (NOISE, REFUSED)
+            item
+            for item in identities
+            if BEHAVIORS[item.behavior].category not in (NOISE, REFUSED, VETTED)
         ]
 
         async def submit_noise(identity):
             if not await submitter.reserve_slot(identity):
                 return
-            update = build_noise(opening, self._network.spec.value_count, self._rng)
+            update = build_noise(opening, job.network.spec.value_count, self._rng)
+            if identity.behavior == "vetted-cheater":
+                update = build_copy(job.public, update)
             if home := self._homes.get(identity):
                 await submit_through_library(home, observer, submitter, identity, update)
             else:
@@ -162,7 +210,7 @@ class Client:
             for identity in set(identities) - set(model_users):
                 tasks.create_task(submit_noise(identity))
             model = await observer.fetch_blob(opening["model"])
-            adapter = wire.decode_model(observer.genesis["model"], model)
+            adapter = wire.decode_model(job.spec, model)
             size = opening["procedure"]["shard_sequence_count"]
             shards = {
                 identity: rows[wire.draw_shard_rows(seed, size, len(rows))]
@@ -170,7 +218,7 @@ class Client:
                 if seed
             }
             builder = await self._run_model(
-                UpdateBuilder, self._network, opening, adapter, rows, self._public, self._rng
+                UpdateBuilder, job.network, opening, adapter, rows, job.public, self._rng
             )
             for identity, shard in shards.items():
                 behavior = identity.behavior
@@ -188,10 +236,9 @@ class Client:
         body, header = record["body"], record["header"]
         for blob in filter(None, [body["opening"]["model"], header["model"], header["velocity"]]):
             await observer.fetch_blob(blob)
+        job = await self._load_job(header["job_number"])
         values = [
-            wire.decode_update(
-                observer.genesis["model"], await observer.fetch_blob(update["reveal"])
-            )
+            wire.decode_update(job.spec, await observer.fetch_blob(update["reveal"]))
             for update in body["updates"]
             if update["weight"]
         ]
@@ -206,7 +253,7 @@ class Client:
         await self._settle_rewards(must_succeed=True)
         urls = ",".join(observer.coordinator_urls)
         await self._run_command("verify", urls, "--first-round=1", must_succeed=True)
-        for number in range(1, last_round + 1):
+        for number in itertools.filterfalse(observer.is_round_lost, range(1, last_round + 1)):
             body, _, _ = await self._fetch_round(number)
             for url in observer.coordinator_urls:
                 await recorder.fetch_json([url], f"/v1/rounds/{number}/record")
@@ -222,6 +269,10 @@ class Client:
             await observer.fetch_json(f"/v1/settlements/{summary['number']}")
         for path in (self._options.pool_directory / "settlements").glob("settlement-*.json"):
             recorder.append_event(kind="settlement-file", content=json.loads(path.read_text()))
+        for path in self._options.pool_directory.glob("nodes/validator-*/usage.jsonl"):
+            key = bytes(load_key(path.with_name("key")).verify_key).hex()
+            for usage in read_events(path):
+                recorder.append_event(kind="usage", key=key, **usage)
 
 
 async def record_history(options):

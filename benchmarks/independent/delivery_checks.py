@@ -30,10 +30,10 @@ def check_publications(history):
         is_signed = is_signed_by(signer, "publication", history.pool_id, message)
         check("homes", is_signed, "the pool signed the publication", event)
         status, header, opening = map(message["body"].get, ("status", "header", "opening"))
-        number = status["round_number"] - (status["phase"] != "final")
+        number = history.get_final_round(status)
         is_final = header == history.records.get(number, {}).get("header")
         check("P2", is_final, "a home serves the last final header", event)
-        is_ordered = not opening or opening["round_number"] == number + 1
+        is_ordered = not opening or history.get_previous_round(opening["round_number"]) == number
         check("P4", is_ordered, "an opening comes with the previous header", event)
         if "worker_key" in event and (worker := event["response"]["worker"]):
             expected = history.results.get((event["round_number"], event["worker_key"]))

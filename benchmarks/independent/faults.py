@@ -3,26 +3,21 @@
 import asyncio
 import contextlib
 import itertools
-import json
 import math
 import shutil
 import signal
 import sys
 import time
 
-import aiohttp
-
+from benchmarks.independent.episodes import inject_episodes
 from benchmarks.independent.history import OUTAGES_FILE
-from benchmarks.independent.nodes import Nodes, list_node_names, read_urls
-from benchmarks.independent.recorder import PROTOCOL_HEADERS, create_session
+from benchmarks.independent.nodes import Nodes
+from benchmarks.independent.outages import POLL_INTERVAL_S, poll_statuses, record_outage
 from benchmarks.independent.schedules import (
     PARTITION_KINDS,
     generate_periodic_faults,
     get_deadline_fault,
-    group_by_role,
 )
-
-POLL_INTERVAL_S = 0.5
 
 
 async def inject_fault(nodes, kind, names, duration_s):
@@ -58,23 +53,9 @@ async def inject_fault(nodes, kind, names, duration_s):
     nodes.start_nodes(names)
 
 
-@contextlib.contextmanager
-def record_outage(options, names):
-    """Log the start and end of a fault of `names` if they are a majority of a role of servers."""
-    coordinators, storage, _ = group_by_role(list_node_names(options))
-    is_outage = any(2 * len(set(role) & set(names)) > len(role) for role in (coordinators, storage))
-    start_s = time.monotonic()
-    try:
-        yield
-    finally:
-        if is_outage and options.command == "run":
-            with (options.directory / OUTAGES_FILE).open("a") as file:
-                print(json.dumps({"start_s": start_s, "end_s": time.monotonic()}), file=file)
-
-
 async def inject_periodic_faults(nodes, options):
     start_s = options.start_time
-    while options.command == "run" and not (options.output_directory / "base").exists():
+    while options.command == "run" and not (options.output_directory / "base-1").exists():
         await asyncio.sleep(0.2)  # until the pool has answered
         start_s = time.time()
     faults = itertools.islice(generate_periodic_faults(options), options.fault_count)
@@ -85,32 +66,22 @@ async def inject_periodic_faults(nodes, options):
 
 
 async def inject_deadline_faults(nodes, options):
-    urls, last_round = read_urls(options.pool_directory, "coordinators").values(), 0
-    async with create_session() as session:
-        for url in itertools.cycle(urls):
-            await asyncio.sleep(POLL_INTERVAL_S)
-            nodes.require_running()
-            try:
-                request = session.get(
-                    f"{url}/v1/status", headers=PROTOCOL_HEADERS, raise_for_status=True
-                )
-                async with asyncio.timeout(POLL_INTERVAL_S), request as response:
-                    status = await response.json()
-            except (aiohttp.ClientError, TimeoutError):
-                continue
-            number, delay_s = status["round_number"], math.inf
-            if number > last_round and (fault := get_deadline_fault(options, number)):
-                delay_s = (status[fault.deadline_name] - status["now_ms"]) / 1000 + fault.offset_s
-            if delay_s < 4 * POLL_INTERVAL_S:
-                last_round = number
-                await asyncio.sleep(delay_s)
-                with record_outage(options, fault.names):
-                    await inject_fault(nodes, fault.kind, fault.names, fault.duration_s)
+    last_round = 0
+    async for status in poll_statuses(nodes, options):
+        number, delay_s = status["round_number"], math.inf
+        if number > last_round and (fault := get_deadline_fault(options, number)):
+            delay_s = (status[fault.deadline_name] - status["now_ms"]) / 1000 + fault.offset_s
+        if delay_s < 4 * POLL_INTERVAL_S:
+            last_round = number
+            await asyncio.sleep(delay_s)
+            with record_outage(options, fault.names):
+                await inject_fault(nodes, fault.kind, fault.names, fault.duration_s)
 
 
 async def run_nodes(options, virtual_hosts):
     """Run this machine's nodes until cancelled."""
     schedules = {"periodic": inject_periodic_faults, "deadlines": inject_deadline_faults}
+    schedules["matrix"] = inject_episodes
     with contextlib.closing(Nodes(options, virtual_hosts)) as nodes:
         if options.command == "run":  # elsewhere, the recorder has another clock
             (options.directory / OUTAGES_FILE).touch()

@@ -1,6 +1,7 @@
 """The hosts of a pool with TLS: real machines, or network namespaces with their own disks."""
 
 import contextlib
+import itertools
 import secrets
 
 import tomlkit
@@ -26,17 +27,25 @@ def list_host_arguments(hosts, base_port):
     ]
 
 
-def configure_hosts(pool_directory, hosts):
+def configure_hosts(pool_directory, hosts, site_count):
     """Issue one certificate for all `hosts`, and give each a site and two storage processes."""
     write_credentials(secrets.token_bytes(32), set(hosts), pool_directory / "tls")
     config = tomlkit.parse((pool_directory / "pool.toml").read_text())
     for index, node in enumerate(config["storage"]):
-        node.update(site=f"site-{index % 2}", process_count=2)
+        node.update(site=f"site-{index % site_count}", process_count=2)
     (pool_directory / "pool.toml").write_text(tomlkit.dumps(config))
 
 
 def get_host_index(node_name, host_count):
     return int(node_name.rpartition("-")[2]) % host_count
+
+
+@contextlib.contextmanager
+def enter_contexts(contexts):
+    with contextlib.ExitStack() as stack:
+        for context in contexts:
+            stack.enter_context(context)
+        yield
 
 
 class VirtualHosts:
@@ -61,11 +70,18 @@ class VirtualHosts:
     def cut_links(self, kind, node_names):
         """Return a context that cuts off the hosts of `node_names`. Only `isolate` cuts clients."""
         hosts = self._find_hosts(node_names)
+        if kind == "drop-large":
+            return enter_contexts(map(self._network.drop_large_packets, hosts))
         others = {*self._names, *[CLIENTS] * (kind == "isolate")} - hosts
         outbound = [(host, other) for host in hosts for other in others]
         inbound = [(other, host) for host, other in outbound]
         links = {"drop-outbound": outbound, "drop-inbound": inbound}
         return self._network.cut_links(links.get(kind, outbound + inbound))
+
+    def slow_links(self, node_names, directions, bytes_per_s):
+        """Return a context that limits `directions` of the links of the hosts of `node_names`."""
+        links = itertools.product(self._find_hosts(node_names), directions)
+        return enter_contexts(self._network.slow_link(*link, bytes_per_s) for link in links)
 
     def _find_hosts(self, node_names):
         return {self._names[get_host_index(name, VIRTUAL_HOST_COUNT)] for name in node_names}

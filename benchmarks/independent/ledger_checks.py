@@ -22,6 +22,7 @@ def check_ledger(history):
         history.check_promise(
             "P3", is_equal, "an account is the sum of the records", expected, account
         )
+        check_entries(history, account)
         is_settled = account["paid"] in paid_amounts[account["key"]]
         history.check_promise(
             "settlements",
@@ -29,10 +30,9 @@ def check_ledger(history):
             "paid is the sum of the first settlements",
             account,
         )
+    sums = {number: sum(accounts.values(), Counter()) for number, accounts in totals.items()}
     for status in history.list_responses("/v1/status"):
-        total = sum(
-            totals[status["round_number"] - (status["phase"] != "final")].values(), Counter()
-        )
+        total = sums[history.get_final_round(status)]
         expected = total["pending"], total["pending"] + total["vested"]
         history.check_promise(
             "P3",
@@ -43,13 +43,24 @@ def check_ledger(history):
         )
 
 
+def check_entries(history, account):
+    rewards, expected, key = {}, {}, account["key"]
+    for entry in account["entries"]:
+        number, transfers = entry["round_number"], entry["transfers"]
+        added_amount = sum(item["refunded"] + item["released"] for item in transfers)
+        rewards[number] = entry["worker_reward"] - added_amount
+        expected[number] = history.results.get((number, key), {}).get("reward", 0)
+    is_equal = len(rewards) == len(account["entries"]) and rewards == expected
+    history.check_promise("P3", is_equal, "a round has one entry, with its reward", account)
+
+
 def replay_ledger(history):
     """Return each key's totals after each round."""
     check, totals = history.check_promise, {0: defaultdict(Counter)}
     refundable_amount = 0
     for number, record in history.records.items():
         body = record["body"]
-        accounts = totals[number] = copy.deepcopy(totals[number - 1])
+        accounts = totals[number] = copy.deepcopy(totals[history.get_previous_round(number)])
         payout = sum(item["reward"] for item in body["updates"] + body["validators"])
         refundable_amount += body["refund_inputs"]["claim_amount"]
         check(
@@ -103,7 +114,7 @@ def replay_ledger(history):
 
 def check_claims(history):
     """Follow each deferred reward until an audit releases it, or its key fails one."""
-    check, claims, totals = history.check_promise, defaultdict(dict), {0: 0}
+    check, claims, totals = history.check_promise, defaultdict(dict), {0: Counter()}
     unspent_amount = 0
     for number, record in history.records.items():
         body, header = record["body"], record["header"]
@@ -128,14 +139,19 @@ def check_claims(history):
         payout = sum(item["reward"] for item in body["updates"] + body["validators"])
         payout += released_total + body["refund_inputs"]["claim_amount"]
         unspent_amount += round_reward - payout
-        totals[number] = sum(i["deferred_reward"] for c in claims.values() for i in c.values())
+        totals[number] = Counter(
+            {key: sum(i["deferred_reward"] for i in c.values()) for key, c in claims.items()}
+        )
+        # The check's pools have no `total_budget`, and far fewer than 50,000 claims.
+        expired_keys = body["refund_inputs"]["expired_keys"]
+        check("P3", not expired_keys, "no claim expires without a flood", number, expired_keys)
     for status in history.list_responses("/v1/status"):
-        number = status["round_number"] - (status["phase"] != "final")
-        records = (item for index, item in history.records.items() if index <= number)
-        may_expire = any(item["body"]["refund_inputs"]["expired_keys"] for item in records)
-        difference = totals[number] - status["deferred_amount"]
-        is_equal = difference == 0 or (may_expire and difference > 0)
-        check("P3", is_equal, "deferred pay is the sum of the claims", totals[number], status)
+        expected = totals[history.get_final_round(status)].total()
+        is_equal = status["deferred_amount"] == expected
+        check("P3", is_equal, "deferred pay is the sum of the claims", expected, status)
+    for account in history.list_responses(r"/v1/accounts/\w+"):
+        expected = totals[account["last_round"]][account["key"]]
+        check("P3", account["deferred"] == expected, "an account has its claims", expected, account)
     for key, updates in claims.items():
         if BEHAVIORS[history.behaviors[key]].category == HONEST:
             check("vesting", not updates, "every honest claim is released", key, list(updates))
@@ -159,7 +175,7 @@ def check_refunds(history):
             is_bounded = shortfalls[transfer["key"]] > -1
             check("vesting", is_bounded, "refunds end at the full rate", number, transfer)
         inputs = body["refund_inputs"]
-        has_lost_update |= bool(record["header"]["failed_audit_count"] or inputs["expired_keys"])
+        has_lost_update |= bool(record["header"]["failed_audit_count"])
         max_amount = record["header"]["refunded_amount"] if has_lost_update else 0
         is_refunded = inputs["claim_amount"] <= max_amount
         check("vesting", is_refunded, "claim_amount is refunded, and follows a loss", number)

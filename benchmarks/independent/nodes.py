@@ -4,6 +4,7 @@ import contextlib
 import json
 import multiprocessing
 import os
+import shutil
 import signal
 import subprocess
 import sys
@@ -21,7 +22,7 @@ from hearthline.model.standard_library import list_pool_files
 from hearthline.pool.keys import load_key
 from hearthline.protocol.crypto import get_public_key
 
-SETTINGS = {"min_ticket_bits": 4, "scoring.gradient_batch_count": 2, "draw_percent": 10}
+SETTINGS = {"min_ticket_bits": 4, "draw_percent": 10}
 SETTINGS["certification_size"] = 1  # so that a round merges eligible updates that it did not replay
 SETTINGS["early_close_ms"] = 0  # the probes time their messages by the published deadlines
 LONG_SETTINGS = {
@@ -45,27 +46,52 @@ SHORT_SETTINGS = {
     "max_workers": 32,
     "quorum_size": 3,
 }
+JOB_RANKS = (12, 16, 8)
+MATRIX_SETTINGS = {"max_rounds": 0, "plateau_rounds": 0, "certification_size": 2}
+
+
+def split_corpus(options, paths):
+    """Give each job a slice of `paths`. Every second job also gets half of the previous one's."""
+    job_count = 1 + sum(name.endswith(":job") for name in options.episodes)
+    for index in range(job_count):
+        (directory := options.directory / "corpus" / f"job-{index + 1}").mkdir(parents=True)
+        is_shared = index and (index + options.seed) % 2
+        shared_paths = paths[index - 1 :: 2 * job_count] if is_shared else []
+        for number, path in enumerate(paths[index::job_count] + shared_paths):
+            shutil.copy(path, directory / f"{number}.txt")
+
+
+def list_job_arguments(options, job_number):
+    """Return the options that `init` and `pool start-job` share."""
+    shard_size, batch_size = (16, 16) if options.short or options.large else (32, 64)
+    arguments = ["--model=tiny", "--set=scoring.gradient_batch_count=2"]
+    arguments += [f"--shard-sequence-count={shard_size}", f"--batch-sequence-count={batch_size}"]
+    if options.schedule != "matrix":
+        return arguments + ([f"--data={options.data}"] if options.data else [])
+    arguments += [f"--data={options.directory / 'corpus' / f'job-{job_number}'}"]
+    return [*arguments, f"--rank={JOB_RANKS[job_number % 3]}", "--held-out-percent=25"]
 
 
 def create_pool(options, init_arguments):
-    validator_count, shard_size, batch_size = (5, 16, 16) if options.short else (13, 32, 64)
-    settings = SETTINGS | (SHORT_SETTINGS if options.short else LONG_SETTINGS)
-    if options.large:
-        validator_count, shard_size, batch_size, settings = 5, 16, 16, SETTINGS | LARGE_SETTINGS
+    validator_count = 5 if options.short or options.large else 13
+    settings = SHORT_SETTINGS if options.short else LONG_SETTINGS
+    settings = SETTINGS | (LARGE_SETTINGS if options.large else settings)
     settings = {"max_rounds": options.round_count, "full_reward_worker_count": 20} | settings
-    command = [sys.executable, "-m", "hearthline", "init", options.pool_directory, "--model=tiny"]
+    paths = sorted(options.data.glob("*.txt") if options.data else list_pool_files())
+    if is_matrix := options.schedule == "matrix":
+        settings |= MATRIX_SETTINGS
+        split_corpus(options, paths)
+    command = [sys.executable, "-m", "hearthline", "init", options.pool_directory]
     command += ["--coordinators=3", "--storage=3", f"--validators={validator_count}"]
-    command += [f"--shard-sequence-count={shard_size}", f"--batch-sequence-count={batch_size}"]
+    command += list_job_arguments(options, 1)
     command += [f"--set={name}={value}" for name, value in settings.items()]
     for identity in list_identities(options):
         command += [f"--reference-key={identity.key}"] * (identity.behavior == "reference")
-    command += [f"--data={options.data}"] if options.data else []
     command += LARGE_MODEL_ARGUMENTS if options.large else []
     command += list_host_arguments(options.hosts, options.base_port) if options.hosts else []
     subprocess.run([*command, *init_arguments], check=True, stdout=sys.stderr)
     if options.hosts:
-        configure_hosts(options.pool_directory, options.hosts)
-    paths = options.data.glob("*.txt") if options.data else list_pool_files()
+        configure_hosts(options.pool_directory, options.hosts, 3 if is_matrix else 2)
     source = b"\0".join(path.read_bytes() for path in paths)
     (options.pool_directory / "source.txt").write_bytes(source)
     names = ["validator-0"] if validator_count == 5 else ["validator-0", "validator-1"]

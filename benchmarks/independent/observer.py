@@ -9,6 +9,7 @@ from benchmarks.independent.wire import PHASES, Identity
 
 STATUS_INTERVAL_S = 0.1
 READ_INTERVAL_S = 0.1
+SCORE_BATCH_COUNT = 2
 
 
 class Observer:
@@ -40,6 +41,9 @@ class Observer:
         uses_home = resource != "payout-addresses" and int(identity.key, 16) % 3
         urls = self.storage_urls if uses_home else self.coordinator_urls
         return await self.recorder.retry_request(urls, f"/v1/{resource}", "POST", message, **labels)
+
+    def is_round_lost(self, number):
+        return any(first <= number <= last for first, last in self.status.get("lost_rounds", ()))
 
     async def wait_for_status(self, condition):
         if not condition(self.status):
@@ -92,12 +96,20 @@ class Observer:
                 return
             await asyncio.sleep(1)
 
+    async def fetch_score_batches(self, round_number):
+        """Read the batches as soon as they are public, because a restore may lose the round."""
+        await self.wait_for_phase(round_number, "reveal")
+        for index in range(SCORE_BATCH_COUNT):
+            path = f"/v1/rounds/{round_number}/batches/score?index={index}"
+            await self.recorder.retry_request(self.coordinator_urls, path)
+
     async def wait_for_mean(self, round_number):
         """Long-poll random storage nodes until one sends the packed mean, or has none."""
         path = f"/v1/means/{round_number}?wait_ms=3000&may_pack=true"
         while True:
             url = random.choice(self.storage_urls)
-            if (await self.recorder.send_request(url, path, timeout_s=30))["status"] in (200, 404):
+            event = await self.recorder.send_request(url, path, timeout_s=30)
+            if event["status"] in (200, 404) or self.is_round_lost(round_number):
                 return
             await asyncio.sleep(1)
 

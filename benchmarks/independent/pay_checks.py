@@ -77,20 +77,26 @@ def check_pay(history):
                 )
 
 
-def check_gains(history):
-    check, spec = history.check_promise, history.genesis["model"]
+def load_peft_model(history, job_number):
+    spec = history.jobs[job_number]["model"]
     config = peft.LoraConfig(
         r=spec["rank"], lora_alpha=spec["alpha"], target_modules=spec["target_modules"]
     )
     base = transformers.AutoModelForCausalLM.from_pretrained(
-        history.directory / "base", dtype=torch.float32
+        history.directory / f"base-{job_number}", dtype=torch.float32
     )
-    model = peft.get_peft_model(base, config).eval()
-    parameters = {name.replace(".default", ""): item for name, item in model.named_parameters()}
+    return peft.get_peft_model(base, config).eval()
+
+
+def check_gains(history):
+    check = history.check_promise
+    models = {number: load_peft_model(history, number) for number in history.jobs}
     for number, record in history.records.items():
-        opening = record["body"]["opening"]
+        opening, spec = record["body"]["opening"], history.get_job(number)["model"]
         if not (accepted := [item for item in record["body"]["updates"] if item["weight"]]):
             continue
+        model = models[opening["job_number"]]
+        parameters = {name.replace(".default", ""): item for name, item in model.named_parameters()}
         adapter = wire.decode_model(spec, history.read_blob(opening["model"]))
         for name, values in wire.split_vector(spec, adapter).items():
             parameters[name].data, parameters[name].grad = torch.tensor(values), None
@@ -102,7 +108,7 @@ def check_gains(history):
             [parameters[item["name"]].grad.ravel() for item in spec["layout"]]
         ).numpy()
         for update in accepted:
-            values = wire.decode_tensor(history.read_blob(update["reveal"]), "update")
+            values = wire.decode_update(spec, history.read_blob(update["reveal"]))
             gain = -1e9 * 2.0 ** -spec["scale_exponent"] * (gradient @ values.astype(float))
             error = abs(gain - update["measurement"][1])
             check(

@@ -25,6 +25,10 @@ def create_session():
     return aiohttp.ClientSession(connector=connector)
 
 
+class RoundLostError(LookupError):
+    """A restore has lost the round of a request."""
+
+
 class Recorder:
     """Saves each downloaded blob under the digest of the bytes that arrived."""
 
@@ -84,7 +88,10 @@ class Recorder:
     async def fetch_json(self, urls, path):
         event = await self.retry_request(urls, path)
         if event["status"] != 200:
-            raise LookupError(f"GET {path} returned {event['response']}, expected status 200")
+            is_lost = event["response"].get("code") == "round_lost"
+            raise (RoundLostError if is_lost else LookupError)(
+                f"GET {path} returned {event['response']}, expected status 200"
+            )
         return event["response"]
 
     async def fetch_blob(self, urls, digest):

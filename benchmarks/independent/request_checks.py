@@ -37,19 +37,18 @@ def check_order(history):
     for event in statuses:
         status, floor = event["response"], get_floor(event["start_s"]) or []
         check("P4", get_progress(status) >= floor, "statuses are linearizable", floor, event)
-        number = status["round_number"] - (status["phase"] != "final")
+        number = history.get_final_round(status)
         final_reads.append((event, number))
-        if number:
-            model = history.records[number]["header"]["model"]
-            check(
-                "P4",
-                status["model"]["digest"] == model["digest"],
-                "a status names the last final model",
-                event,
-            )
+        header, model = history.records.get(number, {}).get("header"), None
+        if header and header["job_number"] == status["job_number"]:
+            model = header["model"]
+        model = model or history.jobs[status["job_number"]]["initial_model"]
+        is_latest = status["model"]["digest"] == model["digest"]
+        check("P4", is_latest, "a status names its job's last final model", event)
         if status["phase"] != "final" and status["now_ms"] > status["reveal_deadline_ms"]:
-            deadline_ms = history.records[number + 1]["header"]["deadlines"]["reveal_deadline_ms"]
-            extension_ms = history.records[number + 1]["header"]["extension_ms"]
+            header = history.records[status["round_number"]]["header"]
+            deadline_ms = header["deadlines"]["reveal_deadline_ms"]
+            extension_ms = header["extension_ms"]
             is_recorded = 0 <= deadline_ms - status["reveal_deadline_ms"] <= extension_ms
             check("deadlines", is_recorded, "a deadline moves only by recorded extensions", status)
             check(
@@ -93,7 +92,9 @@ def check_moved_deadlines(history):
 
 def check_immutability(history):
     first_responses = {}
-    pattern = r"/v1/(rounds/\d+(/(opening|record|audits|challenge|batches/.*))?|settlements/\d+)"
+    pattern = (
+        r"/v1/(rounds/\d+(/(opening|record|audits|challenge|batches/.*))?|(settlements|jobs)/\d+)"
+    )
     for event in history.list_successes(pattern):
         if (response := event["response"]) is not None:
             is_equal = first_responses.setdefault(event["path"], response) == response
@@ -106,8 +107,9 @@ def check_immutability(history):
 
 def check_refusals(history):
     check, statuses = history.check_promise, history.list_successes("/v1/status")
+    for event in history.events["request"] + history.lost_events:
+        check("API", event.get("status") != 500, "no response is an internal error", event)
     for event in history.events["request"]:
-        check("API", event["status"] != 500, "no response is an internal error", event)
         if event.get("must_fail") and not history.is_within_extension(
             event["message"]["body"]["round_number"], event["message"]["key"], event["end_s"]
         ):
@@ -190,7 +192,7 @@ def check_commands(history):
     for event in history.events["command"]:
         is_successful = event["exit_code"] == 0 or not event.get("must_succeed")
         is_clean = is_successful and "Traceback" not in event["output"]
-        history.check_promise("API", is_clean, "settle and verify work after the faults", event)
+        history.check_promise("API", is_clean, "commands work during and after the faults", event)
 
 
 CHECKS = (

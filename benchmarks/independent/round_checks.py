@@ -11,31 +11,40 @@ from benchmarks.independent import wire
 from benchmarks.independent.certification_checks import count_vote_auditors, plan_sample
 
 MAX_EVALUATION_COUNT = 64
+MAX_SCORING_EVALUATION_COUNT = 68
 INCLUDED_REPLAY_COUNT = 8  # a small pool orders further ones, to replay every update that it merges
 ANNOUNCED_BUDGET_SHARE = 0.75  # of `replays_per_validator`
 PASSES_PER_REPLAYED_TOKEN = 3  # a backward pass costs two forward passes
+STEP_TOLERANCE = 30_000_000  # in 1e-9 nats
 REPORT_WIDTH = 7  # a measurement and a row check
+
+
+def get_model_digests(state):
+    return [state[name] and state[name]["digest"] for name in ("model", "velocity")]
 
 
 def check_chain(history):
     check, previous_digest = history.check_promise, history.pool_id
-    model = history.genesis["initial_model"]
+    states, seeds = {}, set()  # the last final model and velocity of each job
     for number, record in history.records.items():
-        header, body = record["header"], record["body"]
+        header, body, opening = record["header"], record["body"], record["body"]["opening"]
         check("P4", header["previous_digest"] == previous_digest, "headers form a chain", number)
-        check(
-            "P4",
-            body["opening"]["model"]["digest"] == model["digest"],
-            "a round starts from the last model",
-            number,
-        )
+        initial_state = {"model": history.get_job(number)["initial_model"], "velocity": None}
+        expected = get_model_digests(states.get(opening["job_number"], initial_state))
+        is_continued = get_model_digests(opening) == expected
+        check("P4", is_continued, "a round starts from its job's last model and velocity", number)
+        states[opening["job_number"]] = header
+        is_committed = opening["seed_digest"] == wire.hash_tagged("round-seed", body["seed"])
+        is_fresh = is_committed and body["seed"] not in seeds
+        check("P1", is_fresh, "the opening commits to a new seed", number)
+        seeds.add(body["seed"])
         check(
             "P2",
             header["body_digest"] == wire.hash_tagged("round-body", body),
             "the header covers the body",
             number,
         )
-        previous_digest, model = wire.hash_tagged("round-header", header), header["model"]
+        previous_digest = wire.hash_tagged("round-header", header)
         statement = {"round_number": number, "header_digest": previous_digest}
         message = {"body": statement, "signature": record["signature"]}
         is_signed = wire.is_signed_by(
@@ -96,10 +105,15 @@ def check_accepted_updates(history):
 
 
 def check_models(history):
-    check, spec = history.check_promise, history.genesis["model"]
+    check = history.check_promise
     for number, record in history.records.items():
         header, opening = record["header"], record["body"]["opening"]
-        data = history.read_blob(opening["model"])
+        data, spec = history.read_blob(opening["model"]), history.get_job(number)["model"]
+        if losses := dict(header["step_losses"]):
+            limit = min(losses[0], min(losses.values()) + STEP_TOLERANCE)
+            expected = max((step for step, loss in losses.items() if loss < limit), default=0)
+            is_chosen = header["step"] == expected and bool(header["velocity"]) == bool(expected)
+            check("P2", is_chosen, "the largest step near the lowest loss wins", header)
         if header["step"]:
             accepted = [update for update in record["body"]["updates"] if update["weight"]]
             weights = np.array([update["weight"] for update in accepted])
@@ -124,43 +138,56 @@ def check_models(history):
 
 
 def check_batches(history):
-    check, segment = history.check_promise, history.genesis["data"]
-    rounds = {}
+    check, rounds = history.check_promise, {}
     for number, record in history.records.items():
         for batch_id in filter(
             None, [*record["body"]["score_batches"], record["body"]["step_batch"]]
         ):
-            check("P6", tuple(batch_id) not in rounds, "a held-out batch is used once", number)
-            rounds[tuple(batch_id)] = number
+            subject = record["header"]["job_number"], *batch_id
+            check("P6", subject not in rounds, "a held-out batch is used once", number)
+            rounds[subject] = number
     events = history.list_successes(r"/v1/rounds/\d+/batches/.*")
     for path, batch in {event["path"]: event["response"] for event in events}.items():
-        number = rounds.get((batch["segment_index"], batch["batch_index"]))
-        check(
-            "secrecy",
-            path.startswith(f"/v1/rounds/{number}/"),
-            "a round discloses only its own batches",
-            path,
-        )
+        number = int(path.split("/")[3])
+        job_number = history.records[number]["header"]["job_number"]
+        is_own = rounds.get((job_number, batch["segment_index"], batch["batch_index"])) == number
+        check("secrecy", is_own, "a round discloses only its own batches", path)
+        segment = history.jobs[job_number]["data"]
         leaf = base64.b64decode(batch["tokens"]), batch["batch_index"]
         root = wire.compute_merkle_root(*leaf, segment["held_out_batch_count"], batch["proof"])
         check("P6", root == segment["held_out_root"], "a batch has a Merkle proof", path)
 
 
 def check_held_out_overlap(history):
-    """Documents share boilerplate, so only a row that the source has once is a leak."""
-    tokens = wire.decode_tensor(history.read_blob(history.genesis["data"]["training"]), "tokens")
-    training_bytes = tokens.astype(np.uint16).tobytes()
-    tokenizer = Tokenizer.from_file(str(history.directory / "base" / "tokenizer.json"))
+    """Documents share boilerplate, so only text that the source has once is a leak.
+
+    All jobs have one tokenizer. They cut a shared document into other rows, so halves are compared.
+    """
+    tokenizer = Tokenizer.from_file(str(history.directory / "base-1" / "tokenizer.json"))
     source = (history.directory / "source.txt").read_text("utf-8")
-    batches = history.list_responses(r"/v1/rounds/\d+/batches/.*")
-    for row in np.unique(np.concatenate(list(map(wire.decode_batch, batches))), axis=0):
-        text = tokenizer.decode(row.tolist(), skip_special_tokens=False)
-        is_leaked = row.astype(np.uint16).tobytes() in training_bytes and 0 <= source.find(
-            text
-        ) == source.rfind(text)
-        history.check_promise(
-            "secrecy", not is_leaked, "no held-out row is in the training text", text
-        )
+
+    def encode_tokens(tokens):
+        return tokens.astype(np.uint16).tobytes()
+
+    def is_leaked(tokens, public_bytes):
+        if encode_tokens(tokens) not in public_bytes:
+            return False
+        text = tokenizer.decode(tokens.tolist(), skip_special_tokens=False)
+        return 0 <= source.find(text) == source.rfind(text)
+
+    blobs = (history.read_blob(job["data"]["training"]) for job in history.jobs.values())
+    training_bytes = b"".join(encode_tokens(wire.decode_tensor(item, "tokens")) for item in blobs)
+    disclosed_bytes = b""
+    for job in history.jobs.values():
+        numbers = "|".join(str(item) for item in history.records if history.get_job(item) is job)
+        batches = history.list_responses(rf"/v1/rounds/({numbers})/batches/.*")
+        rows = {row.tobytes(): row for batch in batches for row in wire.decode_batch(batch)}
+        for row in rows.values():
+            is_private = not is_leaked(row, training_bytes)
+            history.check_promise("secrecy", is_private, "no held-out row is training text", row)
+            is_fresh = not any(is_leaked(half, disclosed_bytes) for half in np.array_split(row, 2))
+            history.check_promise("secrecy", is_fresh, "no earlier job has disclosed a row", row)
+        disclosed_bytes += b"".join(map(encode_tokens, rows.values()))
 
 
 def count_announced_replays(body):
@@ -218,6 +245,21 @@ def check_validators(history):
                 ejected_keys.add(key)
 
 
+def check_usage(history):
+    """Compare each honest validator's usage.jsonl with the limits in docs/scoring.md."""
+    check, batch_size = history.check_promise, history.genesis["model"]["batch_sequence_count"]
+    for usage in history.events["usage"]:
+        if usage["key"] in history.dishonest_keys or usage["round_number"] not in history.records:
+            continue
+        opening = history.records[usage["round_number"]]["body"]["opening"]
+        scoring_count = usage["evaluation_count"] - usage["replay_evaluation_count"]
+        check("P5", scoring_count <= MAX_SCORING_EVALUATION_COUNT, "scoring is bounded", usage)
+        replay_count = 3 * opening["parameters"]["replays_per_validator"] + 1
+        sequence_count = replay_count * 2 * opening["procedure"]["shard_sequence_count"]
+        limit = PASSES_PER_REPLAYED_TOKEN * sequence_count / batch_size
+        check("P5", usage["replay_evaluation_count"] <= limit, "replays are bounded", limit, usage)
+
+
 CHECKS = (
     check_chain,
     check_accepted_updates,
@@ -225,4 +267,5 @@ CHECKS = (
     check_batches,
     check_held_out_overlap,
     check_validators,
+    check_usage,
 )

@@ -22,10 +22,8 @@ class DeadlineFault(NamedTuple):
 
 
 def group_by_role(names):
-    return (
-        [name for name in names if name.startswith(role)]
-        for role in ("coordinator", "storage", "validator")
-    )
+    roles = ("coordinator", "storage", "validator")
+    return [[name for name in names if name.startswith(role)] for role in roles]
 
 
 def generate_periodic_faults(options):

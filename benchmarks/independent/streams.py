@@ -39,6 +39,8 @@ class StreamReader:
         return self._identity.sign_body("feed", self._observer.pool_id, body)
 
     async def _read_round(self, socket, url):
+        while self._observer.is_round_lost(self._round_number):
+            self._round_number, self._cursor = self._round_number + 1, 0
         recorder, path = self._observer.recorder, f"/v1/rounds/{self._round_number}"
         labels = {"url": url, "round_number": self._round_number}
         feed_path = f"{path}/feeds/{self._identity.key}?cursor={self._cursor}&wait_ms={WAIT_MS}"

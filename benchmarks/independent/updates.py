@@ -55,6 +55,11 @@ def build_noise(opening, value_count, rng):
     return Update(np.resize(values, value_count), row_gains)
 
 
+def build_copy(public, noise):
+    """Return a public update with the declarations of `noise`. It has a gain, and costs nothing."""
+    return noise._replace(values=public.accepted_values[0] // 2) if public else noise
+
+
 class UpdateBuilder:
     """Builds one round's updates. `public` is None until a round has accepted an update."""
 

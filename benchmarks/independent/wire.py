@@ -14,6 +14,7 @@ from nacl.signing import SigningKey, VerifyKey
 
 PHASES = ("commit", "reveal", "score", "merge", "final")
 PACKED_BLOCK_LENGTH = 2**16
+PACKED_UPDATE_HEADER = b"HLPACK01"
 
 
 def encode_json(value):
@@ -91,19 +92,34 @@ def decode_model(spec, data):
 
 
 def decode_update(spec, data):
-    if not data.startswith(b"HLPACK01"):
-        return decode_tensor(data, "update")
+    """Return the values of an update file. Raise ValueError unless it has its canonical form."""
     value_count = sum(math.prod(tensor["shape"]) for tensor in spec["layout"])
-    file, groups = io.BytesIO(data[8:]), []
+    if data.startswith(PACKED_UPDATE_HEADER):
+        return unpack_update(value_count, data)
+    tensors = safetensors.numpy.load(data)
+    values, row_gains = tensors["update"].astype("<i2"), tensors["row_gains"].astype("<i4").ravel()
+    canonical = encode_tensors("update", {"update": values, "row_gains": row_gains})
+    if values.shape != (value_count,) or data != canonical:
+        raise ValueError(f"the update is not the canonical file of {value_count} values")
+    return values
+
+
+def unpack_update(value_count, data):
+    file, groups = io.BytesIO(data[len(PACKED_UPDATE_HEADER) :]), []
     for start in range(0, value_count, 262_144):
         length = -(-min(262_144, value_count - start) // 512) * 512
         widths, low_bytes = file.read(length // 64), np.frombuffer(file.read(length), "u1")
-        for width, low in zip(widths, low_bytes.reshape(-1, 64), strict=True):
+        for width, low in zip(widths, low_bytes.reshape(length // 64, 64), strict=True):
             planes = np.frombuffer(file.read(8 * width), "u1").reshape(width, 1, 8)
+            if not 1 <= width <= 8 or (width > 1 and np.array_equal(*planes[-2:])):
+                raise ValueError(f"width {width} is not the least from 1 to 8 that fits its group")
             bits = np.unpackbits(planes, axis=1, bitorder="little").reshape(width, 64)
             weights = 256 << np.arange(width)
             groups.append(low + weights[:-1] @ bits[:-1] - weights[-1] * bits[-1])
-    return np.concatenate(groups)[:value_count].astype(np.int16)
+    values, remaining_size = np.concatenate(groups), len(file.read())
+    if values[value_count:].any() or not remaining_size or remaining_size % 4:
+        raise ValueError("the packed update has padding that is not zero, or no whole row_gains")
+    return values[:value_count].astype(np.int16)
 
 
 def decode_tensor(data, name):

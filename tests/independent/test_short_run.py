@@ -147,6 +147,108 @@ def release_without_claim(history):
     next(item for record in records for item in record["body"]["transfers"])["released"] += 1
 
 
+def expire_claim(history):
+    key = next(key for (_, key), item in history.results.items() if item["deferred_reward"])
+    history.records[max(history.records)]["body"]["refund_inputs"]["expired_keys"].append(key)
+
+
+def hide_claim_in_account(history):
+    history.list_responses(r"/v1/accounts/\w+")[-1]["deferred"] -= 1
+
+
+def repeat_ledger_entry(history):
+    accounts = history.list_responses(r"/v1/accounts/\w+")
+    entries = next(account["entries"] for account in accounts if account["entries"])
+    entries.append(entries[0])
+
+
+def lose_payout_addresses(history):
+    for account in history.list_responses(r"/v1/accounts/\w+"):
+        account["payout_address"] = None
+
+
+def add_command(history, name, **labels):
+    times = {"start_s": 0, "end_s": history.list_successes("/v1/status")[-1]["start_s"] - 1}
+    command = {"name": name, "exit_code": 0, "output": ""} | times | labels
+    history.events["command"].append(command)
+
+
+def lose_vetting(history):
+    add_command(history, "vet-workers", vetted_keys=["0" * 64])
+
+
+def lose_job(history):
+    add_command(history, "start-job", job_number=2)
+
+
+def lose_round_without_restore(history):
+    history.lost_ranges = [[max(history.records) + 1] * 2]
+
+
+def lose_old_final_round(history):
+    event = next(
+        item
+        for item in history.list_successes("/v1/status")
+        if item["response"]["round_number"] > 1
+    )
+    history.lost_ranges, history.lost_events = [[1, 2]], [event | {"lost_round": 2}]
+    add_command(history, "restore", loss_s=event["end_s"] + 11)
+
+
+def reuse_lost_batch(history):
+    event = history.list_successes(r"/v1/rounds/\d+/batches/.*")[0]
+    history.lost_events.append(event | {"lost_round": 0})
+
+
+def replace_seed(history):
+    history.records[1]["body"]["seed"] = "0" * 64
+
+
+def choose_harmful_step(history):
+    header = next(item["header"] for item in history.records.values() if item["header"]["step"])
+    losses = dict(header["step_losses"])
+    header["step_losses"] = list((losses | {header["step"]: losses[0] + 1}).items())
+
+
+def drop_velocity(history):
+    openings = (record["body"]["opening"] for record in history.records.values())
+    next(opening for opening in openings if opening["velocity"])["velocity"] = None
+
+
+def exceed_scoring_bound(history):
+    for usage in history.events["usage"]:
+        usage["evaluation_count"] += 69
+
+
+def read_history(run_directory):
+    return History(run_directory / "history", read_dishonest_keys(run_directory / "pool").values())
+
+
+@pytest.mark.parametrize(
+    ("modify_history", "description"),
+    [
+        (expire_claim, "no claim expires without a flood"),
+        (hide_claim_in_account, "an account has its claims"),
+        (repeat_ledger_entry, "a round has one entry, with its reward"),
+        (lose_payout_addresses, "a payout address is kept"),
+        (lose_vetting, "a vetting is kept"),
+        (lose_job, "an acknowledged job is kept"),
+        (lose_round_without_restore, "exactly the restores lose rounds"),
+        (lose_old_final_round, "an old final round is kept"),
+        (reuse_lost_batch, "a lost batch is skipped"),
+        (exceed_scoring_bound, "scoring is bounded"),
+        (replace_seed, "the opening commits to a new seed"),
+        (choose_harmful_step, "the largest step near the lowest loss wins"),
+        (drop_velocity, "a round starts from its job's last model and velocity"),
+    ],
+)
+def test_named_check_fails(run_directory, modify_history, description):
+    modify_history(history := read_history(run_directory))
+    check_history(history)
+    violations = (item for items in history.violations.values() for item in items)
+    assert any(item.startswith(description) for item in violations)
+
+
 @pytest.mark.parametrize(
     ("modify_history", "promise"),
     [
@@ -173,8 +275,5 @@ def release_without_claim(history):
     ],
 )
 def test_check_detects_violation(run_directory, modify_history, promise):
-    history = History(
-        run_directory / "history", read_dishonest_keys(run_directory / "pool").values()
-    )
-    modify_history(history)
+    modify_history(history := read_history(run_directory))
     assert promise in check_history(history)["violation_counts"]
