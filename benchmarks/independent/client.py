@@ -168,6 +168,7 @@ class Client:
             observer.fetch_score_batches(number),
         )
         await observer.wait_for_phase(number, "final")
+        await observer.wait_for_mean(number)
         body, accepted_values, batches = await self._fetch_round(number)
         if accepted_values:
             job = await self._load_job(opening["job_number"])

@@ -45,7 +45,7 @@ class Operator:
             await self._run_command("vet-workers", pool_directory, *keys, vetted_keys=keys)
         for index, name in enumerate(names):
             await self._run_episode(index, *name.split(":"))
-        await self._run_command("set", pool_directory, "max_rounds=1")
+        await self._run_command("set", pool_directory, "max_rounds=1", "replays_per_validator=32")
 
     async def _run_episode(self, index, fault, event):
         status = await self._wait_for_status(lambda status: status["phase"] == "commit")

@@ -104,6 +104,21 @@ def check_accepted_updates(history):
             check("P1", is_scored, "the measurement is the median of a signed quorum", update)
 
 
+def check_means(history, number, mean):
+    """A mean may be replaced until finality, as after a refuted sample."""
+    statuses = history.list_successes("/v1/status")
+    final_times_s = [
+        item["end_s"]
+        for item in statuses
+        if (item["response"]["round_number"], item["response"]["phase"] == "final")
+        > (number, False)
+    ]
+    for event in history.list_successes(rf"/v1/means/{number}\?.*"):
+        served = wire.decode_mean(history.read_blob({"digest": event["response"]}), len(mean))
+        is_valid = np.array_equal(served, mean) or event["start_s"] < min(final_times_s)
+        history.check_promise("means", is_valid, "a home serves the final mean", number, event)
+
+
 def check_models(history):
     check = history.check_promise
     for number, record in history.records.items():
@@ -121,9 +136,7 @@ def check_models(history):
                 wire.decode_update(spec, history.read_blob(item["reveal"])) for item in accepted
             ]
             mean = (weights @ np.array(values, np.int64) + weights.sum() // 2) // weights.sum()
-            for digest in history.list_responses(rf"/v1/means/{number}\?.*"):
-                served = wire.decode_mean(history.read_blob({"digest": digest}), len(mean))
-                check("means", np.array_equal(served, mean), "a home serves the final mean", number)
+            check_means(history, number, mean)
             momentum, velocity = np.int64(opening["procedure"]["momentum"]), 0
             if opening["velocity"]:
                 velocity = wire.decode_tensor(history.read_blob(opening["velocity"]), "velocity")

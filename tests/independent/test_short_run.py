@@ -220,6 +220,15 @@ def exceed_scoring_bound(history):
         usage["evaluation_count"] += 69
 
 
+def serve_wrong_mean(history):
+    for event in history.list_successes(r"/v1/means/\d+\?.*"):
+        data = history.read_blob({"digest": event["response"]})
+        (history.directory / "blobs" / "mean").write_bytes(
+            data[:-4] + bytes(255 - i for i in data[-4:])
+        )
+        event["response"] = "mean"
+
+
 def read_history(run_directory):
     return History(run_directory / "history", read_dishonest_keys(run_directory / "pool").values())
 
@@ -237,6 +246,7 @@ def read_history(run_directory):
         (lose_old_final_round, "an old final round is kept"),
         (reuse_lost_batch, "a lost batch is skipped"),
         (exceed_scoring_bound, "scoring is bounded"),
+        (serve_wrong_mean, "a home serves the final mean"),
         (replace_seed, "the opening commits to a new seed"),
         (choose_harmful_step, "the largest step near the lowest loss wins"),
         (drop_velocity, "a round starts from its job's last model and velocity"),
