@@ -148,7 +148,7 @@ def release_without_claim(history):
 
 
 def expire_claim(history):
-    key = next(key for (_, key), item in history.results.items() if item["deferred_reward"])
+    key = find_accepted_update(history)["commit"]["key"]
     history.records[max(history.records)]["body"]["refund_inputs"]["expired_keys"].append(key)
 
 
@@ -210,9 +210,9 @@ def choose_harmful_step(history):
     header["step_losses"] = list((losses | {header["step"]: losses[0] + 1}).items())
 
 
-def drop_velocity(history):
-    openings = (record["body"]["opening"] for record in history.records.values())
-    next(opening for opening in openings if opening["velocity"])["velocity"] = None
+def replace_velocity(history):
+    opening = history.records[2]["body"]["opening"]
+    opening["velocity"] = opening["model"]
 
 
 def exceed_scoring_bound(history):
@@ -249,7 +249,7 @@ def read_history(run_directory):
         (serve_wrong_mean, "a home serves the final mean"),
         (replace_seed, "the opening commits to a new seed"),
         (choose_harmful_step, "the largest step near the lowest loss wins"),
-        (drop_velocity, "a round starts from its job's last model and velocity"),
+        (replace_velocity, "a round starts from its job's last model and velocity"),
     ],
 )
 def test_named_check_fails(run_directory, modify_history, description):
