@@ -26,3 +26,5 @@ was left with none, and the round stalled. The status now has the list's version
 So `init` leaves a marker, which the first coordinator deletes before it reads the file, and which the command checks again after its write. Taking the configuration's lock instead delayed a start by the 30 s of a command that waited for it. The marker counts only for a pool on loopback.
 
 **Not done.** The first coordinators still get copies, since no log exists before all of them run. A pool with one coordinator keeps SQLite, so growing it still takes a restore.
+Joining the first servers would need a second mechanism: grants live in the log, and the first storage node has no peer that serves the base model. The operator's machine would have to run
+a temporary server, with its own port, certificate and single-use state, for the secret, the held-out data and the model. TLS keys would still be copied, and a restore still needs the copy path.
