@@ -69,11 +69,11 @@ class NodeRequest:
     """One running request to the node `name`."""
 
     name: str
-    start_s: float = field(default_factory=lambda: time.monotonic())
     last_progress_s: float = field(default_factory=lambda: time.monotonic())
     longest_wait_s: float = 0.0
     is_stalled: bool = False  # the next node is being tried beside it
     transfer: TransferProgress = field(default_factory=TransferProgress)
+    start_s: float = field(default_factory=lambda: time.monotonic())
 
     def compute_lag_s(self, now_s: float) -> float:
         """Return for how long the request has been silent, or behind its minimum rate."""

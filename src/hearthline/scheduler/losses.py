@@ -82,10 +82,11 @@ class LossDetector:
         # The nodes that join the sums have usually copied them already, and then need no validator.
         progress_ms = attempt.assigner.progress_ms
         join_ms = 1000 * LOG_TIMEOUT_S + 4 * attempt.context.download_ms
-        is_mean_late = (
-            bool(lost and merge.inputs.total_weight)
-            and (merge.mean is None or self._has_failed(merge.mean, progress_ms))
-            and attempt.context.registry.clock_ms >= progress_ms + join_ms
+        is_mean_late = bool(lost and merge.inputs.total_weight) and (
+            attempt.context.registry.clock_ms >= progress_ms + join_ms
+            if merge.mean is None
+            # A logged mean shows that the copies were made, so another join node gets more time.
+            else self._has_failed(merge.mean, progress_ms) and self._is_stalled(attempt, [], 1)
         )
         return [
             task
