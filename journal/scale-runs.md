@@ -107,3 +107,8 @@ and tunnels show that tail. Two sets of 27 machines each ran a quarter of the st
 Lowering the validators instead also slows their step vote against the workers. A second process per host was worse: the limit is the slowest machine's four cores, and it adds work there.
 
 My first plan was a plain `nice`, which would have done nothing: Linux's autogroups divide CPU time between sessions first, and each role has its own session.
+
+## The log under a backlog, and 40 MB with priorities
+
+**Questions.** The coordinators now [keep their throughput under a backlog](coordinator-loop.md) in the rehearsal. Does that hold with 100,000 real clients, which the rehearsal has twice failed to predict?
+And does storage's priority, with hashing off its loop, lift the 150 MB/s of a node on these tunnels? One round of `many-workers`, and one of an eighth of `real-size`.
