@@ -112,3 +112,7 @@ My first plan was a plain `nice`, which would have done nothing: Linux's autogro
 
 **Questions.** The coordinators now [keep their throughput under a backlog](coordinator-loop.md) in the rehearsal. Does that hold with 100,000 real clients, which the rehearsal has twice failed to predict?
 And does storage's priority, with hashing off its loop, lift the 150 MB/s of a node on these tunnels? One round of `many-workers`, and one of an eighth of `real-size`.
+
+## The release's design
+
+**Question.** What do the three large scenarios take as they are specified, with all their rounds and through `verify`? The full `real-size` has never run.
