@@ -118,7 +118,7 @@ checks that nobody was missing. The reveal deadline stays where it was published
 A replay takes `sequence_replay_us` per sequence. If a round is not covered, and its announced replays would outlast the commit window, the cutoff moves
 both deadlines to their end, with the cause `replays`. Without that parameter, `evaluation_time_ms` gives the estimate, and no deadline moves.
 
-For up to 7 validators, `init` shortens the commit window to four times a shard's work, at least 60 s, and the reveal window to an upload at 2 Mbit/s, at least 30 s.
+For up to 7 validators, `init` shortens the commit window to eight times a shard's work, at least 60 s, and the reveal window to an upload at 2 Mbit/s, at least 30 s.
 It lengthens any reveal window to an upload at 10 Mbit/s.
 
 `init` sizes a shard so that one core of its machine trains and declares it in 60% of the commit window. Validators must replay their share of the
