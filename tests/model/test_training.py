@@ -28,6 +28,7 @@ from hearthline.worker.timing import TimeBudget, compute_commit_margin_s
 from tests.support.scoring import calibrate_round, get_tiny_round
 
 TOLERANCE = Parameters().audit_tolerance
+TEXT_TOKENS = np.ones((64, 2), np.int32)
 
 
 @pytest.fixture
@@ -69,7 +70,10 @@ def test_replay_of_the_trained_rows_equals_an_update_that_stopped_early(tiny):
     assert all(map(np.array_equal, update, replay))
 
 
-def test_thread_count_changes_no_bit_of_a_model_with_large_weights(tmp_path, monkeypatch):
+@pytest.mark.parametrize("prompt_length", [0, 12])
+def test_thread_count_changes_no_bit_of_a_model_with_large_weights(
+    tmp_path, monkeypatch, prompt_length
+):
     monkeypatch.setattr(kernels, "_MIN_PARALLEL_SIZE", 0)
     sizes = {"hidden_size": 256, "intermediate_size": 2200, "num_attention_heads": 2}
     config = transformers.LlamaConfig(vocab_size=256, num_hidden_layers=1, **sizes)
@@ -77,6 +81,8 @@ def test_thread_count_changes_no_bit_of_a_model_with_large_weights(tmp_path, mon
     transformers.LlamaForCausalLM(config).save_pretrained(tmp_path)
     options = ModelOptions(sequence_length=25, batch_sequence_count=8, shard_sequence_count=8)
     large, results = calibrate_round(tmp_path, options), []
+    large.batch[:, :prompt_length] = large.batch[0, :prompt_length] | UNSCORED_FLAG
+    assert (large.network.compute_position_share(large.batch) < 1) == bool(prompt_length)
     for thread_count in (3, 1):
         kernels.set_thread_count(thread_count)
         results.append(build_trainer(large).compute_difference(large.batch))
@@ -203,7 +209,7 @@ def test_worker_that_is_a_third_slower_has_time_for_a_default_shard(monkeypatch,
     monkeypatch.setattr(tuning, "search_learning_rate", lambda *_: 0.01)
     monkeypatch.setattr(tuning, "count_pass_threads", lambda _: 1)
     parameters, options = Parameters(), ModelOptions(update_rms=0.01)
-    config = tuning.tune_training(None, np.empty(1), np.ones((64, 2)), parameters, 10**7, options)
+    config = tuning.tune_training(None, np.empty(1), TEXT_TOKENS, parameters, 10**7, options)
     counts = (count_public_sequences(config), config.shard_sequence_count)
     work_s = TimeBudget().estimate_work_s(*(4 / 3 * sequence_s * count for count in counts))
     window_ms = parameters.commit_window_ms
@@ -216,7 +222,7 @@ def test_default_shard_of_a_large_adapter_keeps_previews(monkeypatch):
     monkeypatch.setattr(tuning, "search_learning_rate", lambda *_: 0.01)
     monkeypatch.setattr(tuning, "count_pass_threads", lambda _: 1)
     adapter, options = np.empty(20_000_000, np.float32), ModelOptions(update_rms=0.01)
-    config = tuning.tune_training(None, adapter, np.ones((64, 2)), Parameters(), 10**7, options)
+    config = tuning.tune_training(None, adapter, TEXT_TOKENS, Parameters(), 10**7, options)
     assert config.shard_sequence_count > 500
     assert choose_preview_format(Parameters(training=config), len(adapter), is_screened=True)
 
