@@ -12,8 +12,9 @@ from msgspec.structs import replace
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from devtools.simulation.timing import Timing
-from hearthline.operations.init import EVALUATION_TIME_FACTOR, fit_quorum_size
+from hearthline.operations.init import fit_quorum_size
 from hearthline.operations.pace_defaults import (
+    EVALUATION_TIME_FACTOR,
     compute_unextended_shard_limit,
     fit_replay_time,
     fit_windows,

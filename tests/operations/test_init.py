@@ -8,7 +8,7 @@ from safetensors.numpy import load_file, save_file
 from hearthline.model.presets import get_default_options, get_preset_directory
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations import base_model
-from hearthline.operations.init import choose_commit_window_ms
+from hearthline.operations.pace_defaults import choose_commit_window_ms
 from hearthline.operations.progress import ProgressReporter
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError

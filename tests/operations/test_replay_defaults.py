@@ -7,11 +7,12 @@ from msgspec.structs import replace
 
 from devtools.simulation import world
 from devtools.simulation.world import SPEC
-from hearthline.operations.init import choose_shard_limit, report_replay_limits
 from hearthline.operations.pace_defaults import (
+    choose_shard_limit,
     compute_extended_window_ms,
     fit_replay_time,
     fit_windows,
+    report_replay_limits,
 )
 from hearthline.operations.pay_defaults import fit_pay_defaults
 from hearthline.operations.replay_defaults import (

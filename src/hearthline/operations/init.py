@@ -20,21 +20,17 @@ from hearthline.model.presets import ModelOptions, get_default_options
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations.base_model import count_parameters, locate_model, store_base_files
 from hearthline.operations.pace_defaults import (
-    compute_unextended_shard_limit,
-    describe_extended_window,
+    choose_commit_window_ms,
+    choose_shard_limit,
     drop_extra_evidence,
+    fit_evaluation_time,
     fit_new_task_steps,
     fit_replay_time,
     fit_windows,
-    has_exact_commit_window,
+    report_replay_limits,
 )
 from hearthline.operations.pay_defaults import fit_pay_defaults
-from hearthline.operations.progress import ProgressReporter, format_duration
-from hearthline.operations.replay_defaults import (
-    compute_default_shard_limit,
-    limit_small_pool,
-    list_replay_warnings,
-)
+from hearthline.operations.progress import ProgressReporter
 from hearthline.operations.risk import fit_committee_size
 from hearthline.pool import directory as layout
 from hearthline.pool.config import PoolConfig, write_config
@@ -46,10 +42,8 @@ from hearthline.protocol.arithmetic.tensors import encode_model, encode_tokens
 from hearthline.protocol.crypto import PublicKey, derive_signing_key, get_public_key
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import Configuration, Genesis, Job, ModelSpec
-from hearthline.protocol.machine import FAST_TICK_MS
 from hearthline.protocol.parameters import Parameters
 
-EVALUATION_TIME_FACTOR = 3  # how much slower than this machine a supported validator may be
 FORECAST_ROUND_COUNT = 50  # rounds for which held-out data is sized, unless max_rounds is set
 
 _CALIBRATION_TOKEN_COUNT = 2**23
@@ -258,77 +252,6 @@ def fit_gradient_batch_count(
     )
 
 
-def choose_commit_window_ms(
-    window_ms: int, is_fixed: bool, training_time_ms: int, report_line: Callable[[str], None]
-) -> int:
-    """Return `window_ms`, lengthened if no shard fits in it, unless it `is_fixed`.
-
-    The pool's limits follow only reference workers that train their whole shard.
-    """
-    estimate = f"A shard takes about {format_duration(training_time_ms / 1000)} on one core here"
-    required_ms = EVALUATION_TIME_FACTOR * training_time_ms
-    if not is_fixed and window_ms < training_time_ms:
-        report_line(f"{estimate}, so commit_window_ms is raised to {required_ms}")
-        return required_ms
-    if window_ms < training_time_ms:
-        report_line(
-            f"{estimate}, but commit_window_ms is {window_ms}; run the reference workers on "
-            "faster hardware, or raise it"
-        )
-    return window_ms
-
-
-def _fit_evaluation_time(
-    parameters: Parameters, measured_time_ms: int, fixed_names: Collection[str]
-) -> Parameters:
-    if "evaluation_time_ms" in fixed_names:
-        return parameters
-    # The log's clock cannot measure less than one tick.
-    time_ms = max(FAST_TICK_MS, EVALUATION_TIME_FACTOR * measured_time_ms)
-    return replace(parameters, evaluation_time_ms=time_ms)
-
-
-def choose_shard_limit(
-    spec: ModelSpec,
-    parameters: Parameters,
-    validator_count: int,
-    fixed_names: Collection[str],
-    report_line: Callable[[str], None],
-) -> int | None:
-    """Return the longest shard that `validator_count` validators replay in the commit window."""
-    if parameters.training.mode != "replayed" or not validator_count:
-        return None
-    if not has_exact_commit_window(parameters, fixed_names):
-        return compute_unextended_shard_limit(parameters, validator_count, fixed_names)
-    size = compute_default_shard_limit(spec, parameters, validator_count, fixed_names)
-    report_line(
-        f"Shards are limited to about {size:,} sequences, so that {validator_count:,} validator(s) "
-        "finish their replays beside the workers; more validators or a lower "
-        f"evaluation_time_ms ({parameters.evaluation_time_ms}) allow longer ones"
-    )
-    return size
-
-
-def report_replay_limits(
-    spec: ModelSpec,
-    parameters: Parameters,
-    validator_count: int,
-    fixed_names: Collection[str],
-    report_line: Callable[[str], None],
-) -> None:
-    """Report what happens when the pool has more workers than its validators replay in time."""
-    if line := describe_extended_window(spec, parameters, validator_count):
-        report_line(line)
-    sized = limit_small_pool(parameters, validator_count, fixed_names)
-    if sized != parameters and list_replay_warnings(spec, parameters, validator_count):
-        report_line(
-            f"With over {sized.max_workers:,} workers, slow validators can make rounds fall back; "
-            "to size the shards for more, use --set max_workers=N, or more validators"
-        )
-    for warning in list_replay_warnings(spec, sized, validator_count):
-        report_line(f"Warning: {warning}")
-
-
 def _create_keys(pool_path: Path, prefix: str, count: int) -> list[PublicKey]:
     directory = pool_path / layout.NODES_DIRECTORY
     return [
@@ -399,7 +322,7 @@ class _JobBuilder:
         ) -> int | None:
             if options.shard_sequence_count is not None:
                 return None
-            timed = _fit_evaluation_time(parameters, measured_time_ms, fixed_names)
+            timed = fit_evaluation_time(parameters, measured_time_ms, fixed_names)
             timed = fit_replay_time(timed, gradient_s, fixed_names)
             return choose_shard_limit(spec, timed, validator_count, fixed_names, report_line)
 
@@ -422,7 +345,7 @@ class _JobBuilder:
             parameters = drop_extra_evidence(parameters, validator_count, fixed_names)
         if result.is_new_task:
             parameters = fit_new_task_steps(parameters, fixed_names)
-        parameters = _fit_evaluation_time(parameters, result.evaluation_time_ms, fixed_names)
+        parameters = fit_evaluation_time(parameters, result.evaluation_time_ms, fixed_names)
         window_ms = choose_commit_window_ms(
             parameters.commit_window_ms,
             "commit_window_ms" in fixed_names,

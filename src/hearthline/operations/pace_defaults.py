@@ -1,20 +1,28 @@
 """Fits a pool's windows to its shard and its update. journal/small-pool.md has the measurements."""
 
 import math
-from collections.abc import Collection
+from collections.abc import Callable, Collection
 
 from msgspec.structs import replace
 
-from hearthline.operations.replay_defaults import MIN_REPLAY_COUNT
+from hearthline.operations.progress import format_duration
+from hearthline.operations.replay_defaults import (
+    MIN_REPLAY_COUNT,
+    compute_default_shard_limit,
+    limit_small_pool,
+    list_replay_warnings,
+)
 from hearthline.protocol.committees.audits import is_small_pool
 from hearthline.protocol.committees.costs import estimate_shard_replay_ms
 from hearthline.protocol.committees.replays import count_announced_replays, count_covered_updates
 from hearthline.protocol.genesis import ModelSpec
+from hearthline.protocol.machine import FAST_TICK_MS
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.rounds.admission import compute_cutoff_ms
 
 # Of a gradient's time: a replay costs 1.15, and the rest is for load and for earlier audits.
 REPLAY_TIME_FACTOR = 1.6
+EVALUATION_TIME_FACTOR = 3  # how much slower than this machine a supported validator may be
 
 _NEW_TASK_STEPS = (1000, 1500, 2000)
 # How much slower than this machine a small pool's worker may be. `up` on four cores needs about 6.
@@ -146,3 +154,75 @@ def describe_extended_window(
 
 def _round_to_seconds(duration_ms: int) -> int:
     return -(-duration_ms // 1000) * 1000
+
+
+def choose_commit_window_ms(
+    window_ms: int, is_fixed: bool, training_time_ms: int, report_line: Callable[[str], None]
+) -> int:
+    """Return `window_ms`, lengthened if no shard fits in it, unless it `is_fixed`.
+
+    The pool's limits follow only reference workers that train their whole shard.
+    """
+    estimate = f"A shard takes about {format_duration(training_time_ms / 1000)} on one core here"
+    required_ms = EVALUATION_TIME_FACTOR * training_time_ms
+    if not is_fixed and window_ms < training_time_ms:
+        report_line(f"{estimate}, so commit_window_ms is raised to {required_ms}")
+        return required_ms
+    if window_ms < training_time_ms:
+        report_line(
+            f"{estimate}, but commit_window_ms is {window_ms}; run the reference workers on "
+            "faster hardware, or raise it"
+        )
+    return window_ms
+
+
+def fit_evaluation_time(
+    parameters: Parameters, measured_time_ms: int, fixed_names: Collection[str]
+) -> Parameters:
+    """Derive `evaluation_time_ms` from `measured_time_ms`, unless it is in `fixed_names`."""
+    if "evaluation_time_ms" in fixed_names:
+        return parameters
+    # The log's clock cannot measure less than one tick.
+    time_ms = max(FAST_TICK_MS, EVALUATION_TIME_FACTOR * measured_time_ms)
+    return replace(parameters, evaluation_time_ms=time_ms)
+
+
+def choose_shard_limit(
+    spec: ModelSpec,
+    parameters: Parameters,
+    validator_count: int,
+    fixed_names: Collection[str],
+    report_line: Callable[[str], None],
+) -> int | None:
+    """Return the longest shard that `validator_count` validators replay in the commit window."""
+    if parameters.training.mode != "replayed" or not validator_count:
+        return None
+    if not has_exact_commit_window(parameters, fixed_names):
+        return compute_unextended_shard_limit(parameters, validator_count, fixed_names)
+    size = compute_default_shard_limit(spec, parameters, validator_count, fixed_names)
+    report_line(
+        f"Shards are limited to about {size:,} sequences, so that {validator_count:,} validator(s) "
+        "finish their replays beside the workers; more validators or a lower "
+        f"evaluation_time_ms ({parameters.evaluation_time_ms}) allow longer ones"
+    )
+    return size
+
+
+def report_replay_limits(
+    spec: ModelSpec,
+    parameters: Parameters,
+    validator_count: int,
+    fixed_names: Collection[str],
+    report_line: Callable[[str], None],
+) -> None:
+    """Report what happens when the pool has more workers than its validators replay in time."""
+    if line := describe_extended_window(spec, parameters, validator_count):
+        report_line(line)
+    sized = limit_small_pool(parameters, validator_count, fixed_names)
+    if sized != parameters and list_replay_warnings(spec, parameters, validator_count):
+        report_line(
+            f"With over {sized.max_workers:,} workers, slow validators can make rounds fall back; "
+            "to size the shards for more, use --set max_workers=N, or more validators"
+        )
+    for warning in list_replay_warnings(spec, sized, validator_count):
+        report_line(f"Warning: {warning}")

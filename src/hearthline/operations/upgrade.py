@@ -17,11 +17,11 @@ from hearthline.operations.add_data import publish_row_trees
 from hearthline.operations.administration import Change, apply_assignments, list_parameter_changes
 from hearthline.operations.connection import PoolClients, archive_directory
 from hearthline.operations.init import (
-    EVALUATION_TIME_FACTOR,
     FORECAST_ROUND_COUNT,
     fit_gradient_batch_count,
     fit_quorum_size,
 )
+from hearthline.operations.pace_defaults import EVALUATION_TIME_FACTOR
 from hearthline.operations.progress import ProgressReporter
 from hearthline.operations.replay_defaults import (
     MAX_BUSY_PERCENT,
