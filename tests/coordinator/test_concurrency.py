@@ -1,5 +1,6 @@
 import asyncio
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
@@ -69,7 +70,7 @@ async def test_weighted_semaphore_admits_whole_weights_in_order():
 
 def test_pacer_delays_only_a_burst_and_bounds_the_delay(monkeypatch):
     pacer, times_s = Pacer(rate_per_s=10), iter([0, 0, 0, 0, 0, 1, 2])
-    monkeypatch.setattr("time.monotonic", lambda: next(times_s))
+    clock = SimpleNamespace(monotonic=lambda: next(times_s))
+    monkeypatch.setattr("hearthline.coordinator.concurrency.time", clock)
     delays_s = [pacer.reserve_delay_s(max_delay_s=0.25) for _ in range(7)]
-    monkeypatch.undo()
     assert delays_s == pytest.approx([0, 0.1, 0.2, 0.25, 0.25, 0, 0])

@@ -11,7 +11,7 @@ from hearthline.client.failover import NodeRequest
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Signed, compute_digest
 from hearthline.protocol.entries import RevealEntry
-from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Reveal
 from hearthline.protocol.parameters import Parameters
@@ -199,6 +199,30 @@ async def test_running_copies_end_when_another_node_logs_the_reveal(monkeypatch)
 
     assert await store_reveal(copier, None, check_receipt) == ()
     await wait_until(lambda: not any(queue.backlog.age_s for queue in copier._queues.values()))
+
+
+@pytest.mark.parametrize(("data", "log_timeout_s"), [(None, 600), (b"small", 0)])
+async def test_prompt_or_small_copy_causes_no_receipt_check(monkeypatch, data, log_timeout_s):
+    monkeypatch.setattr(reveal_copies, "LOG_TIMEOUT_S", log_timeout_s)
+    is_released, names = block_copies(copier := create_copier(1, 100))
+    check_receipt = AsyncMock(return_value="receipt")
+    task = asyncio.create_task(store_reveal(copier, data, check_receipt))
+    await wait_until(lambda: len(names) == 2)
+    is_released.set()
+    assert await task == ("a0", "b0", "c0")
+    check_receipt.assert_not_awaited()
+
+
+@pytest.mark.parametrize("error", [None, RefusedError(ErrorCode.UNAVAILABLE, "no quorum")])
+async def test_copies_continue_while_the_checks_find_no_receipt(monkeypatch, error):
+    monkeypatch.setattr(reveal_copies, "LOG_TIMEOUT_S", 0.01)
+    is_released, _ = block_copies(copier := create_copier(1, 100))
+    check_receipt = AsyncMock(return_value=None, side_effect=error)
+    task = asyncio.create_task(store_reveal(copier, None, check_receipt))
+    await wait_until(lambda: check_receipt.await_count >= 2)
+    assert not task.done()
+    is_released.set()
+    assert await task == ("a0", "b0", "c0")
 
 
 async def test_hedge_that_was_too_early_follows_near_the_deadline():
