@@ -63,7 +63,8 @@ def split_corpus(options, paths):
 
 def list_job_arguments(options, job_number):
     """Return the options that `init` and `pool start-job` share."""
-    shard_size, batch_size = (16, 16) if options.short or options.large else (32, 64)
+    is_small = options.short or options.large or options.schedule == "matrix"
+    shard_size, batch_size = (16, 16) if is_small else (32, 64)
     arguments = ["--model=tiny", "--set=scoring.gradient_batch_count=2"]
     arguments += [f"--shard-sequence-count={shard_size}", f"--batch-sequence-count={batch_size}"]
     if options.schedule != "matrix":
