@@ -1,5 +1,7 @@
+import asyncio
 import shutil
 
+from hearthline.client.coordinator_transport import CoordinatorTransport
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.entries import AddData
 from tests.support.liveness import wait_until
@@ -38,3 +40,16 @@ async def test_upload_with_a_wrong_digest_leaves_no_file(cluster):
     ) as response:
         assert (await response.json())["code"] == "malformed"
     assert set(cluster.pool.held_out_directory.iterdir()) == expected_paths
+
+
+async def test_upload_ends_without_a_slow_coordinator(replicated_cluster, tmp_path, monkeypatch):
+    client, slow_url = replicated_cluster.client, replicated_cluster.urls["coordinator-2"]
+    upload_file = CoordinatorTransport.upload_file
+
+    async def upload_or_hang(transport, url, path):
+        await (asyncio.Future() if url.startswith(slow_url) else upload_file(transport, url, path))
+
+    monkeypatch.setattr(CoordinatorTransport, "upload_file", upload_or_hang)
+    digest = create_segment(tmp_path / "new", seed=1).held_out_digest
+    assert await asyncio.wait_for(client.upload_held_out(tmp_path / "new" / digest), 60) == digest
+    assert (replicated_cluster.pool.held_out_directory / digest).exists()

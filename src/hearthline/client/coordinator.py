@@ -3,6 +3,7 @@
 import asyncio
 import secrets
 from collections.abc import Sequence
+from contextlib import suppress
 from functools import cached_property, lru_cache
 from pathlib import Path
 
@@ -11,6 +12,7 @@ from nacl.signing import SigningKey
 
 from hearthline.client.batching import RequestBatcher
 from hearthline.client.coordinator_transport import Request
+from hearthline.client.failover import REQUEST_ERRORS, describe_error
 from hearthline.client.pool_time import get_monotonic_ms
 from hearthline.client.status_client import StatusClient
 from hearthline.client.timing import REVEAL_BATCH_INTERVAL_S
@@ -64,7 +66,7 @@ from hearthline.protocol.records import (
     UpdateResult,
 )
 from hearthline.protocol.scoring.absences import Absence
-from hearthline.timing import LOG_CYCLE_S
+from hearthline.timing import LOG_CYCLE_S, RESEND_TIMEOUT_S
 
 MAX_REVEALS_PER_REQUEST = 128
 
@@ -390,18 +392,27 @@ class CoordinatorClient(StatusClient):
         return await self.send_request("/internal/v1/sum-checks", Outcome, message)
 
     async def upload_held_out(self, path: Path) -> Digest:
-        """Store the file `path` on a majority of coordinators. Needs the operator token."""
+        """Store the file `path` on a majority of coordinators. Needs the operator token.
+
+        The others get `RESEND_TIMEOUT_S` longer, and otherwise fetch the file from their peers.
+        """
         digest = (await asyncio.to_thread(compute_blob_ref, path)).digest
-        urls = (await self.get_pool()).coordinator_urls
-        results = await asyncio.gather(
-            *(
-                self._transport.upload_file(f"{url}/internal/v1/held-out/{digest}", path)
-                for url in urls
-            ),
-            return_exceptions=True,
-        )
-        errors = [f"{url}: {error}" for url, error in zip(urls, results, strict=True) if error]
-        if len(urls) - len(errors) <= len(urls) // 2:
+        urls, stored_urls, errors = (await self.get_pool()).coordinator_urls, [], []
+
+        async def upload_copy(url: str) -> None:
+            try:
+                await self._transport.upload_file(f"{url}/internal/v1/held-out/{digest}", path)
+            except REQUEST_ERRORS as error:
+                errors.append(f"{url}: {describe_error(error)}")
+                return
+            stored_urls.append(url)
+            if len(stored_urls) == len(urls) // 2 + 1:
+                timeout.reschedule(asyncio.get_running_loop().time() + RESEND_TIMEOUT_S)
+
+        with suppress(TimeoutError):
+            async with asyncio.timeout(None) as timeout:
+                await asyncio.gather(*map(upload_copy, urls))
+        if len(stored_urls) <= len(urls) // 2:
             raise RefusedError(
                 ErrorCode.UNAVAILABLE,
                 f"no majority of coordinators stored {path} ({'; '.join(errors)})",
