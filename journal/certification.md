@@ -120,7 +120,7 @@ A replay needs the shard but not the update. So validators start at the cutoff, 
 commits have closed and disclosed the sketches' seed. They finish a partial shard from one of 8 to 64 checkpoints,
 within half of the reveal window; if a round has one, all its samples are reported only then, so that no key sees whether it is sampled.
 If an auditor's partial shards could take longer by `sequence_replay_us`, the challenge sets `requires_partial_shard_replay`, and only replayed ones are merged.
-The defaults do so below about 200 validators. With `sequence_replay_us` 0, keep `commit_window_ms` under 32 reveal windows: beyond that, a false partial shard can outlast its sample.
+The defaults do so below about 200 validators. With `sequence_replay_us` 0, it is set if `commit_window_ms` exceeds 32 reveal windows, where 64 checkpoints no longer suffice.
 
 | Commitments | Replayed | The round waits |
 |---|---|---|

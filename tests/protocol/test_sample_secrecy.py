@@ -112,3 +112,16 @@ def test_unreplayed_partial_shard_has_weight_only_if_its_report_cannot_be_late(
     assert results[honest_key].replay is ReplayVerdict.CONFIRMED
     for key in (honest_key, *other_keys[10:]):
         assert results[key].no_weight_reason in (None, "no_gain")
+
+
+@pytest.mark.parametrize(("commit_window_ms", "has_weight"), [(64_000, True), (65_000, False)])
+def test_partial_shard_needs_a_replay_if_an_exact_commit_window_outgrows_the_checkpoints(
+    commit_window_ms, has_weight
+):
+    """Replays that fill over 32 reveal windows leave over half of one after 64 checkpoints."""
+    pool = CertifyingPool(commit_window_ms=commit_window_ms, reveal_window_ms=2000)
+    _, other_keys = pool.reserve_and_split()
+    pool.submit_updates(WORKERS, sequence_counts=dict.fromkeys(other_keys[:10], 63))
+    results = get_results(pool.finish_round())
+    assert any(results[key].weight for key in other_keys[:10]) == has_weight
+    assert any(results[key].reward for key in other_keys[:10])

@@ -34,6 +34,9 @@ def can_outlast_report_delay(opening: RoundOpening, mean_replay_count: int) -> b
     `sequence_replay_us`, the commit window does not grow, so the replays must fit in it.
     """
     parameters, validator_count = opening.parameters, len(opening.validators)
+    if not parameters.sequence_replay_us:
+        max_part_count = _PART_COUNT_RANGE[1]
+        return parameters.commit_window_ms > max_part_count * compute_report_delay_ms(parameters)
     auditor_count = max(1, validator_count - len(opening.excluded_auditors))
     replay_count = -(-mean_replay_count * validator_count // auditor_count)
     work_us = replay_count * (compute_part_size(opening) - 1) * parameters.sequence_replay_us
