@@ -28,3 +28,5 @@ version would break `curl`. Coordinators refuse aiohttp's default `User-Agent`, 
 
 Version 5 keeps only the last rule, which protects a trained update while the operator can still return to 0.1.0. The refusal after the upgrade, and
 a flag on nine endpoints that exempted them, served only programs of 0.1.0, and refused every other aiohttp client without the header. They were last in 53f9c8e.
+Without any refusal, `scripts/check_upgrade.py` showed that a running worker and validator of 0.1.0 retry for good and log nothing. So a pool that 0.1.0
+created refuses their first request and their long polls (`compat/v1/clients.py`). Other pools and other requests are not affected.

@@ -1,10 +1,12 @@
 """Pools and backups that earlier releases stored are upgraded, verify and continue."""
 
+import asyncio
 import json
 import shutil
 import sqlite3
 from contextlib import closing
 
+import aiohttp
 import msgspec
 import pytest
 from msgspec.structs import asdict, replace
@@ -98,6 +100,20 @@ def test_upgraded_history_keeps_its_accounts_settlements_and_rounds(tmp_path):
         assert status["spent_amount"] == sum(row["balance"] for row in balances)
 
 
+async def check_version_1_clients(url):
+    """Nodes of 0.1.0 get a refusal that they can decode, and readers of the ledger continue."""
+    async with aiohttp.ClientSession(url) as session:
+        for path in ("/v1/pool", "/v1/status?after_version=0&wait_ms=1"):
+            async with session.get(path) as response:
+                refusal = await response.json()
+            assert refusal["code"] == "malformed" and "upgrade Hearthline" in refusal["message"]
+            async with session.get(path, headers={"User-Agent": "curl/8"}) as response:
+                assert response.ok
+        for path in ("/v1/status", "/v1/balances"):
+            async with session.get(path) as response:
+                assert response.ok
+
+
 def test_trained_pool_with_three_validators_is_upgraded(tmp_path):
     pool = PoolDirectory(extract_fixture("pool-0.1.0", tmp_path) / "pool")
     expected = json.loads((pool.path / "paid.json").read_text())
@@ -106,6 +122,7 @@ def test_trained_pool_with_three_validators_is_upgraded(tmp_path):
         assert len(upgrade_and_train(nodes)) > expected["last_round"]
         options = ["--first-round=1", f"--last-round={expected['last_round']}", "--allow-overlap"]
         assert invoke_json("settlement", nodes.urls[0], *options) == expected
+        asyncio.run(check_version_1_clients(nodes.urls[0]))
 
 
 def test_mid_round_backup_restores_with_its_log_tail_and_later_settlements(tmp_path):

@@ -10,6 +10,7 @@ from typing import Any, Literal, TypeVar, get_type_hints
 from aiohttp import web
 
 from hearthline.client.wire import PROTOCOL_HEADER, SIGNATURE_HEADER, Call
+from hearthline.compat.v1.clients import is_version_1_request
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.tokens import OPERATOR
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -63,7 +64,7 @@ class Endpoint:
         self, coordinator: Coordinator, request: web.Request
     ) -> web.StreamResponse:
         """Authorize and parse `request`, call `function` and encode its result."""
-        self._check_protocol_version(request, coordinator.replica.machine.pool.protocol_version)
+        self._check_protocol_version(coordinator, request)
         principal, types = await self._authorize_request(coordinator, request), self.argument_types
         signature = request.headers.get(SIGNATURE_HEADER, "")
         arguments = self._select_arguments(
@@ -108,17 +109,20 @@ class Endpoint:
     def _select_arguments(self, **context: object) -> dict[str, object]:
         return {name: context[name] for name in context if name in self.argument_types}
 
-    def _check_protocol_version(self, request: web.Request, pool_version: int) -> None:
+    def _check_protocol_version(self, coordinator: Coordinator, request: web.Request) -> None:
         """Refuse a client of another version, which would misread the response."""
-        version = request.headers.get(PROTOCOL_HEADER)
-        # The operator may still return to the client's release. Version 1 sends no header.
-        is_unversioned = version is None and " aiohttp/" in request.headers.get("User-Agent", "")
-        client_version = "1" if is_unversioned and not self.is_internal else version
-        if client_version == str(pool_version) and pool_version < PROTOCOL_VERSION:
+        version, code = request.headers.get(PROTOCOL_HEADER), ErrorCode.UPGRADE_REQUIRED
+        pool_version = coordinator.replica.machine.pool.protocol_version
+        if version is None and not self.is_internal:
+            first_version = coordinator.pool.genesis.format_version
+            if is_version_1_request(request, first_version, pool_version):
+                version, code = "1", ErrorCode.MALFORMED  # it cannot decode `upgrade_required`
+        # The operator may still return to the client's release.
+        if version == str(pool_version) and pool_version < PROTOCOL_VERSION:
             raise RefusedError(ErrorCode.UNAVAILABLE, "the operator is upgrading this pool")
         if version not in (None, str(PROTOCOL_VERSION)):
             raise RefusedError(
-                ErrorCode.UPGRADE_REQUIRED,
+                code,
                 f"this pool uses protocol version {PROTOCOL_VERSION}: upgrade Hearthline and "
                 f"restart this program. Other clients send `{PROTOCOL_HEADER}: {PROTOCOL_VERSION}`",
             )
