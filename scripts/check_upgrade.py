@@ -10,12 +10,14 @@ restored and upgraded.
 
 import json
 import os
+import re
 import signal
 import subprocess
 import sys
 import time
 import tomllib
 import urllib.request
+from collections import Counter
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any
@@ -98,14 +100,13 @@ class Release:
 
         self.wait_for_status(is_trained)
 
-    def wait_for_phase(self, phase: str) -> None:
-        """Poll over HTTP, because a command can take longer to start than `phase` lasts."""
+    def fetch_json(self, path: str) -> Any:
+        with urllib.request.urlopen(self.urls[0] + path) as response:
+            return json.load(response)
 
-        def is_in_phase() -> object:
-            with urllib.request.urlopen(f"{self.urls[0]}/v1/status") as response:
-                return json.load(response)["phase"] == phase
-
-        wait_until(is_in_phase)
+    def wait_for_phase(self, *phases: str) -> None:
+        """Poll over HTTP, because a command can take longer to start than a phase lasts."""
+        wait_until(lambda: self.fetch_json("/v1/status")["phase"] in phases)
 
     def signal_validators(self, signal_number: int) -> None:
         for name in VALIDATORS:
@@ -120,12 +121,21 @@ class Release:
             "pool_id": state["pool_id"],
             "balances": {row["key"]: [row[name] for name in columns] for row in balances},
             "stakes": self.read_json("pool", "validators", self.pool),
-            "settlement": self.read_settlement(url, has_vesting),
+            "settlements": self.export_settlements(url, has_vesting),
         }
 
-    def read_settlement(self, url: str, is_recorded: bool) -> str:
-        options = ["--number=1"] if is_recorded else ["--first-round=1", "--last-round=3"]
-        return self.run_command("settlement", url, *options, "--allow-revoked-addresses")
+    def export_settlements(self, url: str, has_vesting: bool) -> list[str]:
+        """Return a range export and any recorded settlement, each as CSV and as JSON."""
+        selections = [["--first-round=1", "--last-round=3"]]
+        if has_vesting:
+            selections = [[*selections[0], "--allow-overlap"], ["--number=1"]]
+        elif self.has_vesting:
+            selections[0].append("--allow-overlap")
+        return [
+            self.run_command("settlement", url, *options, "--allow-revoked-addresses", *encoding)
+            for options in selections
+            for encoding in ([], ["--json"])
+        ]
 
 
 def wait_until(predicate: Callable[[], object]) -> None:
@@ -154,33 +164,49 @@ def pause_with_unfinished_audit(old: Release) -> None:
     """Keep the validators stopped until the last round's scoring, which precedes their audits."""
     old.wait_for_phase("reveal")
     old.wait_for_phase("commit")
-    old.signal_validators(signal.SIGSTOP)
-    try:
-        old.run_command("pool", "pause", old.pool)
-        old.wait_for_phase("score")
-    finally:
-        old.signal_validators(signal.SIGCONT)
+    while True:
+        old.signal_validators(signal.SIGSTOP)
+        try:
+            old.run_command("pool", "pause", old.pool)
+            old.wait_for_phase("score", "final")
+            if old.fetch_json("/v1/status")["phase"] == "score":
+                return
+        finally:
+            old.signal_validators(signal.SIGCONT)
+        old.run_command("pool", "resume", old.pool)  # no worker delivered in that round
+        old.wait_for_phase("commit")
 
 
 def upgrade_pool(old: Release, new: Release, expected: dict[str, Any]) -> None:
     new.start_nodes(SERVERS)
     new.wait_for_status(are_coordinators_healthy)
-    print(new.run_command("pool", "upgrade", new.pool), flush=True)
+    print(output := new.run_command("pool", "upgrade", new.pool), flush=True)
+    if match := re.search(r"lower shard_sequence_count to (\d+)", output):
+        new.run_command("pool", "set", new.pool, f"shard_sequence_count={match[1]}")
     for url in new.urls:
         assert (actual := new.read_state(url, old.has_vesting)) == expected, (actual, expected)
     new.run_command("pool", "resume", new.pool)
 
 
 def check_old_clients(old: Release) -> None:
-    for name in (VALIDATORS[0], WORKERS[0]):
-        last_line = (old.log_directory / name).read_text().splitlines()[-1]
-        print(f"Old {name}, exit code {old.processes[name].poll()}: {last_line}", flush=True)
-        assert "upgrade" in last_line
+    """Check that running nodes, and then restarted ones, ask for an upgrade."""
+    names = [VALIDATORS[0], WORKERS[0]]
+
+    def read_last_line(name: str) -> str:
+        return (old.log_directory / name).read_text().splitlines()[-1]
+
+    wait_until(lambda: all("upgrade Hearthline" in read_last_line(name) for name in names))
+    old.stop_nodes()
+    old.start_nodes(names)
+    for name in names:
+        exit_code, last_line = old.processes[name].wait(TIMEOUT_S), read_last_line(name)
+        print(f"Old {name}, exit code {exit_code}: {last_line}", flush=True)
+        assert exit_code and "upgrade Hearthline" in last_line
     old.stop_nodes()
 
 
-def check_vesting(new: Release, after_round: int) -> None:
-    """Train beyond `after_round`, stop the pool, and check that all pay vests and verifies."""
+def check_vesting(new: Release, expected: dict[str, Any], after_round: int) -> None:
+    """Train beyond `after_round`, stop the pool, and check that all pay vests, old pay too."""
     new.start_nodes(VALIDATORS + WORKERS)
     new.wait_for_training(after_round)
     new.run_command("pool", "set", new.pool, "max_rounds=1")
@@ -188,8 +214,35 @@ def check_vesting(new: Release, after_round: int) -> None:
         lambda state: state["status"]["stop_reason"] and not state["status"]["pending_amount"]
     )
     for url in new.urls:
-        for row in new.read_json("balances", url):
+        rows = {row["key"]: row for row in new.read_json("balances", url)}
+        for row in rows.values():
             assert row["vested"] == row["balance"] and not row["forfeited"], row
+        for key, (old_balance, *_) in expected["balances"].items():
+            assert rows[key]["vested"] >= old_balance, rows[key]
+
+
+def check_old_pay(new: Release, expected: dict[str, Any], last_round: int) -> None:
+    """Check that each key's vested total is its old balance plus its pay after `last_round`."""
+    amounts = Counter({key: balance for key, (balance, *_) in expected["balances"].items()})
+    audit_count = 0
+    for number in range(last_round + 1, new.fetch_json("/v1/status")["round_number"] + 1):
+        body = new.fetch_json(f"/v1/rounds/{number}/record")["body"]
+        amounts.update({item["commit"]["key"]: item["reward"] for item in body["updates"]})
+        amounts.update({item["key"]: item["reward"] for item in body["validators"]})
+        for item in body["transfers"]:
+            amounts[item["key"]] += item["refunded"] + item["released"]
+            audit_count += item["reason"] == "audit_passed" and item["audited_round"] <= last_round
+    balances = new.read_json("balances", new.urls[0])
+    assert Counter({row["key"]: row["vested"] for row in balances}) == amounts, (balances, amounts)
+    pending_amount = expected.get("pending_amount", 0)
+    print(f"{pending_amount:,} pending vested; {audit_count} old shards passed.", flush=True)
+
+
+def check_verification(new: Release, url: str, last_round: int) -> None:
+    results = new.read_json("verify", url, "--first-round=1")
+    assert [item["round_number"] for item in results] == list(range(1, len(results) + 1))
+    assert all(item["is_model_checked"] for item in results) and len(results) > last_round + 3
+    print(f"{url}: {Counter(item['protocol_version'] for item in results)} rounds by version.")
 
 
 def check_upgrade(old: Release, new: Release, init_options: list[str]) -> None:
@@ -220,11 +273,12 @@ def check_upgrade(old: Release, new: Release, init_options: list[str]) -> None:
     upgrade_pool(old, new, expected)
     new.wait_for_status(lambda state: state["status"]["round_number"] > last_round + 1)
     check_old_clients(old)
-    check_vesting(new, last_round + 3)
+    check_vesting(new, expected, last_round + 3)
+    new.run_command("pool", "pause", pool, "--wait")
+    check_old_pay(new, expected, last_round)
     for url in new.urls:
-        report = new.run_command("verify", url, "--first-round=1")
-        assert new.read_settlement(url, old.has_vesting) == expected["settlement"]
-    print(report, flush=True)
+        check_verification(new, url, last_round)
+        assert new.export_settlements(url, old.has_vesting) == expected["settlements"]
     new.run_command("settle", pool, *([] if old.has_vesting else ["--paid-through-round=3"]))
     settlements = new.read_json("settlement", new.urls[0])["settlements"]
     spent_amount = new.read_json("status", new.urls[0])["status"]["spent_amount"]
@@ -236,7 +290,7 @@ def check_upgrade(old: Release, new: Release, init_options: list[str]) -> None:
     options = [f"--last-opened-round={last_round}", "--keep-payout-addresses"]
     new.run_command("pool", "restore", pool, backup, *options)
     upgrade_pool(old, new, expected)
-    check_vesting(new, last_round)
+    check_vesting(new, expected, last_round)
     new.run_command("verify", new.urls[0], "--first-round=1", "--records-only")
     print("The old backup was restored and upgraded, and all its pay vested.")
 
