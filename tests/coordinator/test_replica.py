@@ -1,5 +1,6 @@
 """Replicas in one process, with hand-written log records."""
 
+import asyncio
 from contextlib import closing
 
 import msgspec
@@ -9,6 +10,7 @@ from msgspec.structs import replace
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from hearthline.coordinator import round_tables
+from hearthline.coordinator.archive import RESULTS_PER_ITERATION
 from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import LogBatch, Proposal
@@ -79,6 +81,25 @@ async def test_stored_record_keeps_its_bytes(simulation, replica, monkeypatch, i
     database.flush_changes()
     chunks = await database.run_query(round_tables.list_record_chunks, 1)
     assert b"".join([chunk async for chunk in database.stream_chunks(chunks)]) == expected
+
+
+async def test_loop_runs_between_the_calls_that_wait_for_results(simulation, replica):
+    append_batch(replica, is_confirmation=True)
+    update, finished_indexes = simulation[1].body.updates[0], []
+
+    async def read_results(index):
+        keys = [update.commit.key] * RESULTS_PER_ITERATION
+        results = await replica.archive.list_worker_results(1, keys)
+        assert [item["result"] for item in results] == [update] * len(keys)
+        finished_indexes.append(index)
+
+    calls, observed_counts = asyncio.gather(*map(read_results, range(5))), set()
+    while not calls.done():
+        await asyncio.sleep(0)
+        observed_counts.add(len(finished_indexes))
+    await calls
+    assert finished_indexes == list(range(5))
+    assert observed_counts >= {1, 2, 3, 4, 5}
 
 
 def test_second_result_of_a_stored_round_halts_the_database(simulation, replica):

@@ -1,5 +1,6 @@
 """Final rounds: the latest one from memory, earlier ones from the database."""
 
+import asyncio
 from collections import defaultdict
 from collections.abc import Sequence
 from sqlite3 import Connection
@@ -8,7 +9,7 @@ import msgspec
 from msgspec import Raw
 
 from hearthline.coordinator import round_tables
-from hearthline.coordinator.concurrency import TaskCache
+from hearthline.coordinator.concurrency import TaskCache, WeightedSemaphore
 from hearthline.coordinator.database import Database
 from hearthline.coordinator.round_tables import (
     ArchivedRound,
@@ -22,6 +23,7 @@ from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.records import RoundRecord
 
 _CACHED_METADATA_COUNT = 128  # auditors read the openings of many earlier rounds
+RESULTS_PER_ITERATION = 1000  # of the event loop; encoding and sending them takes about 10 ms
 
 
 class _LatestRound:
@@ -52,6 +54,7 @@ class Archive:
         self._database = database
         self._latest: _LatestRound | None = None
         self._metadata_cache = TaskCache[RoundMetadata](_CACHED_METADATA_COUNT)
+        self._result_slots = WeightedSemaphore(RESULTS_PER_ITERATION)
 
     def add_round(self, record: RoundRecord) -> None:
         """Store the record of a final round."""
@@ -84,9 +87,15 @@ class Archive:
     async def list_worker_results(
         self, round_number: int, keys: Sequence[PublicKey]
     ) -> list[dict[str, object]]:
-        """Return the fields of the `WorkerResult` of each of `keys` in a round that is over."""
+        """Return the fields of the `WorkerResult` of each of `keys` in a round that is over.
+
+        Calls return in order over several loop iterations, so replies and keepalives are sent
+        between them. After a stall, homes would repeat their calls on another coordinator.
+        """
         if (latest := self._latest) is None or latest.number != round_number:
             return await self._database.run_query(_read_worker_results, round_number, keys)
+        async with self._result_slots.hold_weight(len(keys)):
+            await asyncio.sleep(0)
         results, indexes = latest.results["updates"], latest.indexes["updates"]
         return [
             {
