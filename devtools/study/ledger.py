@@ -16,9 +16,10 @@ from hearthline.protocol.committees.records import AuditResult, AuditTarget, Sam
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.ledger.audit_queue import list_audit_queue
 from hearthline.protocol.ledger.backlog import select_separate_keys
+from hearthline.protocol.ledger.postings import Deferral
 from hearthline.protocol.ledger.refunds import Award
 from hearthline.protocol.ledger.suspects import compute_max_credit
-from hearthline.protocol.ledger.vesting import Deferral, VestingLedger
+from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.records import RoundBody, RoundHeader, RoundOpening
 from hearthline.protocol.rounds.established import EstablishedWorkers
 from hearthline.protocol.rounds.fallback import FallbackState

@@ -131,7 +131,7 @@ def test_refund_that_a_lost_round_has_paid_is_not_paid_again():
 def test_share_that_has_vested_is_not_refunded_when_its_key_fails(vested_amount, expected):
     ledger, sample = RefundLedger(), AuditTarget(1, Shard(KEYS[0], "", 1), b"")
     shares = [(Tier.UNTESTED, key, Share(100, 50, 50, sample)) for key in KEYS[:2]]
-    ledger.add_shares(1, RoundShares(100, None, shares), [0, 0])
+    list(ledger.add_shares_in_slices(1, RoundShares(100, None, shares), [0, 0]))
     vesting = Transfer(KEYS[1], vested_amount, 0, TransferReason.AUDIT_PASSED, 1)
     ledger.update_shares([vesting, Transfer(KEYS[1], 0, 0, TransferReason.AUDIT_FAILED, 2)], ())
     assert ledger.sum_claim_refunds() == expected

@@ -7,12 +7,15 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
+from hearthline.protocol import slices
 from hearthline.protocol.committees import pay
 from hearthline.protocol.crypto import check_signatures, derive_signing_key, sign_message
+from hearthline.protocol.entries import VetWorkers
+from hearthline.protocol.ledger import postings
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.records import compute_body_digest, compute_header_digest, is_header_signed
-from hearthline.protocol.rounds import finality
+from hearthline.protocol.rounds import established, finality_cache
 from tests.support.simulation import create_pool, create_vetted_pool
 
 
@@ -49,7 +52,8 @@ def test_round_seed_is_public_only_in_the_final_record():
 
 @pytest.mark.parametrize("slice_count", [1, 3, None])
 def test_preparing_finality_between_batches_does_not_change_the_record(monkeypatch, slice_count):
-    monkeypatch.setattr(finality, "_UPDATES_PER_SLICE", 1)
+    monkeypatch.setattr(finality_cache, "_UPDATES_PER_SLICE", 1)
+    monkeypatch.setattr(slices, "ITEMS_PER_SLICE", 1)
     pool = create_pool(7)
     pool.start_round(world.build_keys("worker", 80))
     expected, machine = pool.run_until_final(), StateMachine(pool.genesis_json, pool.secret)
@@ -67,9 +71,50 @@ def test_final_batch_of_a_prepared_round_settles_no_worker_and_no_leaf(monkeypat
     for batch in pool.log[:-1]:
         machine.apply_batch(batch)
     list(machine.prepare_finality())
-    monkeypatch.delattr(finality, "UpdateResult")
+    monkeypatch.delattr(finality_cache, "UpdateResult")
+    monkeypatch.delattr(postings, "attach_draws")
+    monkeypatch.delattr(established, "iterate_slices")
     monkeypatch.delattr(pay, "PRODUCT_TOKEN_COUNT")  # which the pay of each leaf needs
     assert machine.apply_batch(pool.log[-1]).record == expected
+
+
+@pytest.fixture(scope="module")
+def diluted_log():
+    """Three rounds with pending and deferred pay, whose awards exceed the budget."""
+    pool = create_pool(7, full_reward_worker_count=10)
+    workers = world.build_keys("worker", 60)
+    pool.vet_workers(workers[:40])
+    for _ in range(3):
+        pool.start_round(workers)
+        pool.run_until_final()
+    vesting = pool.machine.pool.vesting
+    assert vesting.accounts
+    assert vesting.claims
+    assert vesting.refunds.periods
+    assert vesting.refunds.claim_periods
+    return pool
+
+
+@pytest.mark.parametrize("slice_count", [7, 40, None])
+def test_preparation_changes_no_account_or_standing(monkeypatch, diluted_log, slice_count):
+    monkeypatch.setattr(slices, "ITEMS_PER_SLICE", 4)
+    machine = StateMachine(diluted_log.genesis_json, diluted_log.secret)
+    for batch in diluted_log.log:
+        state = msgspec.msgpack.encode(machine.pool)
+        list(itertools.islice(machine.prepare_finality(), slice_count))
+        assert msgspec.msgpack.encode(machine.pool) == state
+        machine.apply_batch(batch)
+    assert machine.get_checkpoint() == diluted_log.machine.get_checkpoint()
+
+
+def test_key_that_is_vetted_after_the_preparation_stays_vetted(diluted_log):
+    machine = StateMachine(diluted_log.genesis_json, diluted_log.secret)
+    for batch in diluted_log.log[:-1]:
+        machine.apply_batch(batch)
+    list(machine.prepare_finality())
+    (key,), batch = world.build_keys("newcomer", 1), diluted_log.log[-1]
+    assert machine.apply_batch(replace(batch, entries=[VetWorkers((key,)), *batch.entries])).record
+    assert machine.pool.established.get_standing(key).is_vetted
 
 
 def test_signatures_that_are_checked_on_threads_keep_their_order():

@@ -74,9 +74,9 @@ def _add_updates(
     ledger: RefundLedger, body: RoundBody, awards: list[Award], shares: RoundShares | None
 ) -> None:
     number, inputs = body.opening.round_number, body.refund_inputs
-    ledger.add_claims(number, awards, [0] * len(awards))
+    list(ledger.add_claims_in_slices(number, awards, [0] * len(awards)))
     if shares:
-        ledger.add_shares(number, shares, [0] * len(shares.shares))
+        list(ledger.add_shares_in_slices(number, shares, [0] * len(shares.shares)))
     for transfer in body.transfers:
         if transfer.reason is TransferReason.AUDIT_FAILED:
             ledger.forfeit_claims(transfer.key, transfer.forfeited)

@@ -36,7 +36,8 @@ from hearthline.protocol.records import (
     Status,
     StorageKeys,
 )
-from hearthline.protocol.rounds.finality import FinalityCache, finalize_round
+from hearthline.protocol.rounds.finality import finalize_round
+from hearthline.protocol.rounds.finality_cache import FinalityCache
 from hearthline.protocol.rounds.round import Round
 from hearthline.protocol.status import build_status, build_status_key
 
@@ -75,7 +76,7 @@ class StateMachine:
         self.pool = pool
         self._genesis = genesis
         self._secret = secret
-        self._finality_cache = FinalityCache()
+        self._finality_cache = FinalityCache(self._secret)
         self._prepared_version: int | None = None  # of the status
         self._final_round: Round | None = None  # freeing it at finality would take 50 ms
         self._round: Round | None = None
@@ -152,7 +153,7 @@ class StateMachine:
                 self._final_round, self._round = self._round, None
         elif self._can_open_round(batch.max_round_number):
             self._round = Round(self.pool_id, self.spec, self._secret, pool)
-            self._finality_cache = FinalityCache()  # the last one is slow to free
+            self._finality_cache = FinalityCache(self._secret)  # the last one is slow to free
             pool.advance_round_number()
         number = self._round.number if self._round else pool.next_round_number
         pool.status_version = max(pool.status_version, number * VERSIONS_PER_ROUND)
@@ -170,9 +171,11 @@ class StateMachine:
         if not (round_ and attempt and attempt.is_scored) or version == self._prepared_version:
             return
         if attempt.are_scores_settled or attempt.step_losses:  # the latter leaves nothing to delay
-            for _ in self._finality_cache.prepare_workers(round_):
-                yield  # with `yield from`, closing this iterator would close the cache's too
-            if round_ is self._round and round_.committees.mean is not None:
+            for _ in self._finality_cache.prepare_in_slices(self.pool, round_):
+                yield
+                if round_ is not self._round:
+                    return
+            if round_.committees.mean is not None:
                 round_.committees.build_results()
             self._prepared_version = version
 

@@ -2,6 +2,8 @@
 
 from collections.abc import Iterator, Sequence
 
+from msgspec.structs import replace
+
 from hearthline.protocol.crypto import Seed
 from hearthline.protocol.ledger.pending import (
     PendingAccount,
@@ -26,20 +28,27 @@ def get_auditor_count(parameters: Parameters, amount: int, collateral: int) -> i
 def attach_draws(
     awards: Sequence[Award], seed: Seed, *labels: str
 ) -> Iterator[tuple[Award, Sequence[int]]]:
-    """Pair each of `awards` with the secret draws that `add_to_account` needs."""
+    """Pair each of `awards` with the secret draws that `build_credited_account` needs."""
     draws = draw_integers(seed, SAMPLE_COUNT * len(awards), DRAW_LIMIT, *labels)
     columns = draws.reshape(-1, SAMPLE_COUNT).T.tolist()
     columns.append(draw_integers(seed, len(awards), DRAW_LIMIT, "parts", *labels).tolist())
     return zip(awards, zip(*columns, strict=True), strict=True)
 
 
-def add_to_account(
+def build_credited_account(
     account: PendingAccount, round_number: int, award: Award, draws: Sequence[int], award_count: int
-) -> None:
-    """Add to the account's unaudited tranche, by weighted reservoir sampling."""
+) -> PendingAccount:
+    """Return a copy of `account` with `award` in its unaudited tranche.
+
+    The samples are drawn by weighted reservoir sampling.
+    """
     target, amount = award.target, award.amount
-    if (tranche := account.unaudited) is None:
-        tranche = account.unaudited = Tranche(0, round_number, 0, [target] * SAMPLE_COUNT)
+    if (old := account.unaudited) is None:
+        tranche = Tranche(0, round_number, 0, [target] * SAMPLE_COUNT)
+    else:
+        tranche = Tranche(
+            old.amount, old.first_round, old.award_count, old.samples[:], old.parts[:]
+        )
     first_draw, second_draw, part_draw = draws
     tranche.add_part(target, amount, part_draw)
     tranche.amount = total = tranche.amount + amount
@@ -48,3 +57,4 @@ def add_to_account(
         tranche.samples[0] = target
     if amount and second_draw % total < amount:
         tranche.samples[1] = target
+    return replace(account, unaudited=tranche)

@@ -15,6 +15,7 @@ from msgspec.structs import replace
 
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.slices import iterate_slices
 
 # Of a period's claims, this share may still await audits when it is refunded. Forfeits of up to
 # this share of its awards return to the budget, because a refund costs departed keys' audits.
@@ -38,6 +39,9 @@ class Share(msgspec.Struct, array_like=True, gc=False):
     shortfall: int  # the most that repricing can add
     sample: AuditTarget | None  # in proportion to the shortfalls
     vested_amount: int = 0  # of the key, by audits of these or later rounds
+
+
+_NO_SHARE = Share(0, 0, 0, None)
 
 
 class RoundShares(NamedTuple):
@@ -75,21 +79,32 @@ class ClaimPeriod(msgspec.Struct):
     is_restored: bool = False  # from a backup, so a lost round may have refunded it
     is_suspect: bool = False  # it refunds only that tier, and another period the others
 
-    def add_round(self, round_number: int, round_: RoundShares, draws: Sequence[int]) -> None:
-        """Add the shares of `round_`, given one secret draw for each."""
+    def add_round_in_slices(
+        self, round_number: int, round_: RoundShares, draws: Sequence[int]
+    ) -> Iterator[None]:
+        """Add the shares of `round_`, given one secret draw for each.
+
+        A shallow copy of this period is unchanged.
+        """
         self.last_round = round_number
         self.budget += round_.budget
-        for (tier, key, new), draw in zip(round_.shares, draws, strict=True):
-            self.full_amounts[tier] += new.full_amount
-            if (share := self.shares[tier].get(key)) is None:
-                sample = new.sample if new.shortfall else None
-                self.shares[tier][key] = Share(new.full_amount, new.amount, new.shortfall, sample)
-                continue
-            share.full_amount += new.full_amount
-            share.amount += new.amount
-            share.shortfall += new.shortfall
-            if new.shortfall and draw % share.shortfall < new.shortfall:
-                share.sample = new.sample
+        self.shares = shares = [dict(item) for item in self.shares]
+        self.full_amounts = full_amounts = self.full_amounts[:]
+        for part in iterate_slices(zip(round_.shares, draws, strict=True)):
+            yield
+            for (tier, key, new), draw in part:
+                full_amounts[tier] += new.full_amount
+                old = shares[tier].get(key, _NO_SHARE)
+                shortfall = old.shortfall + new.shortfall
+                shares[tier][key] = Share(
+                    old.full_amount + new.full_amount,
+                    old.amount + new.amount,
+                    shortfall,
+                    new.sample
+                    if new.shortfall and draw % shortfall < new.shortfall
+                    else old.sample,
+                    old.vested_amount,
+                )
 
     def add_vesting(self, key: PublicKey, amount: int, audited_round: int) -> None:
         """Count `amount` toward the shares of `key`, unless an earlier update has earned it."""

@@ -20,6 +20,7 @@ from hearthline.protocol.ledger.claim_periods import (
     RoundShares,
 )
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
+from hearthline.protocol.slices import iterate_slices
 
 PERIOD_CHANGE_PERCENT = 5  # a larger change of the number of awards starts a new period
 MAX_PERIOD_COUNT = 4  # from which such a change starts none: each period holds a sample per key
@@ -108,22 +109,29 @@ class RefundLedger(msgspec.Struct):
         """The forfeits that may still be refunded."""
         return sum(period.forfeited_amount for period in self.periods)
 
-    def add_claims(self, round_number: int, awards: Sequence[Award], draws: Sequence[int]) -> None:
-        """Record the shortfalls of a round's `awards`, given one secret draw for each."""
+    def add_claims_in_slices(
+        self, round_number: int, awards: Sequence[Award], draws: Sequence[int]
+    ) -> Iterator[None]:
+        """Record the shortfalls of a round's `awards`, given one secret draw for each.
+
+        A shallow copy of the period is unchanged.
+        """
         if not any(award.shortfall for award in awards):
             return
         period = _select_period(self.periods, DilutedPeriod(len(awards)))
-        period.last_round, claims = round_number, period.claims
-        for award, draw in zip(awards, draws, strict=True):
-            key, shortfall = award.target.shard.worker, award.shortfall
-            period.awarded_amount += award.amount
-            if (claim := claims.get(key)) is None:
-                claims[key] = RefundClaim(award.amount, shortfall, award.target)
-                continue
-            claim.amount += award.amount
-            claim.shortfall += shortfall
-            if shortfall and draw % claim.shortfall < shortfall:
-                claim.sample = award.target
+        period.last_round = round_number
+        period.claims = claims = dict(period.claims)
+        for part in iterate_slices(zip(awards, draws, strict=True)):
+            yield
+            for award, draw in part:
+                key, shortfall, sample = award.target.shard.worker, award.shortfall, award.target
+                period.awarded_amount += award.amount
+                if (claim := claims.get(key)) is None:
+                    claims[key] = RefundClaim(award.amount, shortfall, sample)
+                    continue
+                total = claim.shortfall + shortfall
+                sample = sample if shortfall and draw % total < shortfall else claim.sample
+                claims[key] = RefundClaim(claim.amount + award.amount, total, sample)
 
     def forfeit_claims(self, key: PublicKey, amount: int) -> None:
         """End the claims of `key`, and attribute its forfeited `amount` to the latest periods."""
@@ -132,7 +140,9 @@ class RefundLedger(msgspec.Struct):
                 period.forfeited_amount += min(amount, claim.amount)
                 amount = max(0, amount - claim.amount)
 
-    def add_shares(self, round_number: int, round_: RoundShares, draws: Sequence[int]) -> None:
+    def add_shares_in_slices(
+        self, round_number: int, round_: RoundShares, draws: Sequence[int]
+    ) -> Iterator[None]:
         """Record the shares of a round with diluted claims, given one secret draw for each.
 
         Suspect claims are free and dilute no other tier, so they get a period of their own, whose
@@ -140,7 +150,7 @@ class RefundLedger(msgspec.Struct):
         """
         if round_.max_amount is not None:
             self.claim_periods.append(period := ClaimPeriod(0, round_number, round_.max_amount))
-            period.add_round(round_number, round_, draws)
+            yield from period.add_round_in_slices(round_number, round_, draws)
             return
         for is_suspect in (False, True):
             part = round_.select_refunded_tiers(is_suspect=is_suspect)
@@ -149,7 +159,7 @@ class RefundLedger(msgspec.Struct):
                 periods = [item for item in self.claim_periods if item.is_suspect == is_suspect]
                 if (period := _select_period(periods, new_period)) is new_period:
                     self.claim_periods.append(period)
-                period.add_round(round_number, part, draws[: len(part.shares)])
+                yield from period.add_round_in_slices(round_number, part, draws[: len(part.shares)])
 
     def update_shares(
         self, transfers: Sequence[Transfer], expired_keys: Iterable[PublicKey]

@@ -7,7 +7,7 @@ from hearthline.protocol.committees.records import AuditTarget
 DRAW_LIMIT = 2**63  # draws are uniform below this
 
 
-class TranchePart(msgspec.Struct, array_like=True, gc=False):
+class TranchePart(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """One award of a tranche. A refund belongs to the round of its sample."""
 
     round_number: int
@@ -42,7 +42,9 @@ class Tranche(msgspec.Struct, array_like=True, gc=False):
             total_amount += part.amount
             is_sampled = draw * total_amount < limit
             replaced = part.sample or replaced
-            part.sample = None if is_sampled else replaced
+            parts[index] = TranchePart(
+                part.round_number, part.amount, None if is_sampled else replaced
+            )
 
     def select_later_rounds(self, last_round: int) -> "Tranche | None":
         """Return the share of the rounds after `last_round`, if there is any."""

@@ -23,13 +23,12 @@ from hearthline.protocol.committees.records import (
     AuditRequest,
     AuditResult,
     AuditTarget,
-    SampleDispute,
 )
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.ledger.audit_samples import (
     SAMPLE_COUNT,
-    add_to_account,
     attach_draws,
+    build_credited_account,
     get_auditor_count,
 )
 from hearthline.protocol.ledger.claim_periods import RoundShares
@@ -42,26 +41,17 @@ from hearthline.protocol.ledger.pending import (
     build_separate_id,
     get_key,
 )
+from hearthline.protocol.ledger.postings import Deferral, Postings, RoundPay, select_replayed_keys
 from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
 from hearthline.protocol.ledger.suspects import FAILED_AUDIT_COST, compute_last_expiring_round
 from hearthline.protocol.ledger.tranches import DRAW_LIMIT, Tranche
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundOpening
-from hearthline.protocol.sampling import draw_integers
 
 RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is postponed for this ** n rounds
 MAX_RETRY_DELAY = 27  # rounds
 MAX_CLAIM_COUNT = 50_000  # beyond it, claims of keys without other pay expire, suspect ones first
-
-
-class Deferral(msgspec.Struct, frozen=True, gc=False):
-    """A claim to `amount` for the update `target`."""
-
-    target: AuditTarget
-    amount: int
-    is_suspect: bool
-    dispute: SampleDispute | None = None
 
 
 class VestingLedger(msgspec.Struct):
@@ -154,6 +144,10 @@ class VestingLedger(msgspec.Struct):
             elif account.in_audit is account.held:
                 account.held = None
 
+    def start_postings(self, pay: RoundPay) -> Postings:
+        """Return the postings of `pay`, which leave this ledger unchanged."""
+        return Postings(pay, self.accounts, self.claims, self.refunds)
+
     def settle_round(
         self,
         round_number: int,
@@ -167,41 +161,32 @@ class VestingLedger(msgspec.Struct):
         shares: RoundShares | None = None,
         max_released_amount: int = DRAW_LIMIT,
         max_suspect_credit: int = FAILED_AUDIT_COST,
+        prepared: Postings | None = None,
     ) -> list[Transfer]:
         """Add a round's `awards` and `deferrals`, apply its `audits`, and return the transfers.
 
         `sample_seed` is never disclosed, so no key knows which of its updates will be replayed.
+        `prepared` is a result of `start_postings` in this round; it is used if its pay is equal.
         """
-        for request in unfinished_audits:
-            account = self.get_account(self._find_account_id(request.target))
+        unfinished_ids = [self._find_account_id(item.target) for item in unfinished_audits]
+        queued_audits = (audit for audit in audits if audit.target.round_number < round_number)
+        credit = self.suspect_credit + sum(map(self._compute_credit, queued_audits))
+        self.suspect_credit = min(max(0, credit), max_suspect_credit)
+        replayed_keys = select_replayed_keys(round_number, audits)
+        pay = RoundPay(
+            round_number, sample_seed, awards, replayed_keys, separate_keys, deferrals, shares
+        )
+        transfers = self._adopt_postings(
+            prepared if prepared and prepared.pay == pay else self.start_postings(pay)
+        )
+        for account_id, request in zip(unfinished_ids, unfinished_audits, strict=True):
+            account = self.get_account(account_id)
             account.progress = request.progress
             if request.is_stalled and account.retry_round <= round_number:
                 account.stall_count += 1
                 delay = RETRY_BACKOFF_FACTOR**account.stall_count
                 delay = min(delay, MAX_RETRY_DELAY)
                 account.retry_round = round_number + delay
-        queued_audits = (audit for audit in audits if audit.target.round_number < round_number)
-        credit = self.suspect_credit + sum(map(self._compute_credit, queued_audits))
-        self.suspect_credit = min(max(0, credit), max_suspect_credit)
-        replayed_keys = {
-            audit.target.shard.worker
-            for audit in audits
-            if audit.is_passed and audit.target.round_number == round_number
-        }
-        self.pending_amount += sum(award.amount for award in awards)
-        transfers, workers = [], [award.target.shard.worker for award in awards]
-        for key, (award, draws) in zip(workers, attach_draws(awards, sample_seed), strict=True):
-            if key in replayed_keys:
-                transfers.append(_build_vesting(award.target, award.amount))
-            else:
-                account_id = build_separate_id(award.target) if key in separate_keys else key
-                self._add_award(account_id, round_number, award, draws, 1)
-        claim_draws = draw_integers(sample_seed, len(awards), DRAW_LIMIT, "claims").tolist()
-        self.refunds.add_claims(round_number, awards, claim_draws)
-        self._add_deferrals(round_number, sample_seed, deferrals)
-        if shares:
-            share_draws = draw_integers(sample_seed, len(shares.shares), DRAW_LIMIT, "shares")
-            self.refunds.add_shares(round_number, shares, share_draws.tolist())
         # Failures come first, so that they also forfeit what another audit of the key would vest.
         failed_keys = {audit.target.shard.worker for audit in audits if not audit.is_passed}
         forfeited_amounts = self._remove_accounts(failed_keys)
@@ -342,19 +327,15 @@ class VestingLedger(msgspec.Struct):
         claim = None if audit.is_passed else self.claims.get(self._find_account_id(audit.target))
         return -FAILED_AUDIT_COST if claim and claim.is_suspect else 1
 
-    def _add_deferrals(self, round_number: int, seed: Seed, deferrals: Sequence[Deferral]) -> None:
-        """A disputed sample has its own claim, so that its audit replays that update."""
-        awards = [Award(item.target, item.amount) for item in deferrals]
-        for deferral, (award, draws) in zip(
-            deferrals, attach_draws(awards, seed, "deferrals"), strict=True
-        ):
-            target = deferral.target
-            account_id = build_separate_id(target) if deferral.dispute else target.shard.worker
-            new_claim = PendingAccount(is_suspect=True, dispute=deferral.dispute)
-            claim = self.claims.setdefault(build_claim_id(account_id), new_claim)
-            claim.is_suspect &= deferral.is_suspect
-            add_to_account(claim, round_number, award, draws, 1)
-            self.deferred_amount += deferral.amount
+    def _adopt_postings(self, postings: Postings) -> list[Transfer]:
+        """Finish and apply `postings`. Return the transfers of the awards that vest at once."""
+        list(postings.slices)
+        self.accounts, self.claims = postings.accounts, postings.claims
+        self.refunds.periods = postings.refunds.periods
+        self.refunds.claim_periods = postings.refunds.claim_periods
+        self.pending_amount += postings.pending_amount
+        self.deferred_amount += postings.deferred_amount
+        return [_build_vesting(award.target, award.amount) for award in postings.replayed_awards]
 
     def _close_claim_audit(self, claim_id: AccountId) -> Tranche:
         """Remove and return the audited part of a claim."""
@@ -397,9 +378,9 @@ class VestingLedger(msgspec.Struct):
         draws: Sequence[int],
         award_count: int,
     ) -> None:
-        if (account := self.accounts.get(account_id)) is None:
-            account = self.accounts[account_id] = PendingAccount()
-        add_to_account(account, round_number, award, draws, award_count)
+        account = self.accounts.get(account_id) or PendingAccount()
+        account = build_credited_account(account, round_number, award, draws, award_count)
+        self.accounts[account_id] = account
 
     def _vest_audited(self, account_id: AccountId, round_number: int) -> int:
         """Close the passed audit of `account_id`, and return the amount that vests."""

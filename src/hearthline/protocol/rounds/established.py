@@ -1,13 +1,15 @@
 """What the pool remembers of each worker key: its claim to a slot, and whether it is vetted."""
 
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Iterator, Set
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.ledger.transfers import TransferReason
 from hearthline.protocol.records import RoundBody, RoundHeader, RoundOpening
 from hearthline.protocol.scoring.decisions import Standing
+from hearthline.protocol.slices import iterate_slices
 
 # Holding a slot therefore costs at least a quarter of an honest worker's training.
 SLOT_ROUNDS_PER_SHARD = 4
@@ -91,69 +93,33 @@ class EstablishedWorkers(msgspec.Struct):
                 standing.round_count = max(standing.round_count, SLOT_ROUNDS_PER_SHARD)
                 self.named_keys.append(key)
 
-    def add_round(self, body: RoundBody, header: RoundHeader) -> Set[PublicKey]:
-        """Apply a final round, and return the keys of `_count_accepted_sequences`."""
-        accepted_counts = _count_accepted_sequences(body)
-        size = body.opening.procedure.shard_sequence_count
+    def add_round(
+        self, body: RoundBody, header: RoundHeader, prepared: "Renewal | None" = None
+    ) -> Set[PublicKey]:
+        """Apply a final round, and return the keys of `Renewal.accepted_counts`.
+
+        `prepared` must be a renewal of the present standings by the same updates and idle slots.
+        """
+        is_abandoned = header.abandon_reason is not None
+        renewal = prepared or Renewal(self.standings, body, is_abandoned=is_abandoned)
+        list(renewal.slices)
+        self.standings, size = renewal.standings, body.opening.procedure.shard_sequence_count
         if not self.shard_sizes or self.shard_sizes[-1][1] != size:
             self.shard_sizes.append((header.round_number, size))
-        if body.opening.capacity and header.abandon_reason is None:
-            self._renew_slots(body, accepted_counts)
-            self._record_deliveries(body)
-        self._apply_audits(body, accepted_counts.keys())
+        self._apply_audits(body, renewal.accepted_counts.keys(), renewal.deferred_keys)
         self.named_keys = []
-        return accepted_counts.keys()
-
-    def _renew_slots(self, body: RoundBody, accepted_counts: dict[PublicKey, int]) -> None:
-        """An unaudited update may have cost nothing. In a full round, it therefore holds a slot
-        only for a key that has just won one with a ticket.
-        """
-        opening, standings = body.opening, self.standings
-        shard_size = opening.procedure.shard_sequence_count
-        limit = opening.parameters.slot_retention_rounds
-        others = [item for item in body.updates if not item.standing.is_vetted]
-        unvetted_count = sum(item.commit.key in accepted_counts for item in others)
-        is_full = 100 * len(accepted_counts) >= FULL_PERCENT * opening.capacity
-        is_full |= 100 * unvetted_count >= FULL_PERCENT * opening.newcomer_capacity
-        new_counts, expired_keys = dict(accepted_counts), []
-        for key, standing in standings.items():
-            round_count = standing.round_count - 1
-            sequence_count = new_counts.pop(key, 0)
-            if sequence_count and (standing.is_vetted or standing.has_vested or not is_full):
-                earned_count = SLOT_ROUNDS_PER_SHARD * sequence_count // shard_size
-                round_count = earned_count + (round_count if round_count > 0 else 0)
-                round_count = round_count if round_count < limit else limit
-            standing.round_count = round_count
-            if round_count <= 0 and (
-                not standing.is_vetted or round_count <= -MAX_IDLE_ROUND_COUNT
-            ):
-                expired_keys.append(key)
-        for key in expired_keys:
-            del standings[key]
-        for key, sequence_count in new_counts.items():
-            if round_count := SLOT_ROUNDS_PER_SHARD * sequence_count // shard_size:
-                standings[key] = WorkerStanding(min(limit, round_count))
-
-    def _record_deliveries(self, body: RoundBody) -> None:
-        for key, _ in body.idle_slots:
-            if standing := self.standings.get(key):
-                standing.has_withheld = True
-        for update in body.updates:
-            if standing := self.standings.get(update.commit.key):
-                standing.has_withheld = update.reveal is None
-                if update.reveal:
-                    reason = update.deferral_reason
-                    standing.is_flagged = reason is not None and reason.is_failed_test
+        return renewal.accepted_counts.keys()
 
     def _get_shard_size(self, round_number: int) -> int:
         """Rounds of earlier protocol versions count with the oldest known size."""
         sizes = (size for first, size in reversed(self.shard_sizes) if first <= round_number)
         return next(sizes, self.shard_sizes[0][1])
 
-    def _apply_audits(self, body: RoundBody, accepted_keys: Set[PublicKey]) -> None:
+    def _apply_audits(
+        self, body: RoundBody, accepted_keys: Set[PublicKey], deferred_keys: Set[PublicKey]
+    ) -> None:
         """A passed audit gives an active key a slot, and a failed one ends the key's standing."""
         standings = self.standings
-        deferred_keys = {item.commit.key for item in body.updates if item.deferral_reason}
         for target in (audit.target for audit in body.audits if audit.is_passed):
             shard = target.shard
             is_full_shard = shard.sequence_count >= self._get_shard_size(target.round_number)
@@ -169,10 +135,74 @@ class EstablishedWorkers(msgspec.Struct):
                 standings[transfer.key].has_vested = True
 
 
-def _count_accepted_sequences(body: RoundBody) -> dict[PublicKey, int]:
-    """Return the sequence count of each update with credit, unless it is a deferred newcomer's."""
-    return {
-        update.commit.key: update.commit.body.sequence_count
-        for update in body.updates
-        if update.credit and (update.deferral_reason is None or update.standing.is_vetted)
-    }
+class Renewal:
+    """The standings after a round's updates and idle slots, once `slices` is exhausted.
+
+    It leaves `standings` unchanged, so it can be computed before the round is final.
+    """
+
+    def __init__(
+        self, standings: dict[str, WorkerStanding], body: RoundBody, *, is_abandoned: bool
+    ) -> None:
+        self.standings = self._previous_standings = standings  # freeing them is slow
+        # The sequence count of each update with credit, unless it is a deferred newcomer's.
+        self.accepted_counts: dict[PublicKey, int] = {}
+        self.deferred_keys: set[PublicKey] = set()
+        self.slices = self._add_round_in_slices(body, is_abandoned)
+
+    def _add_round_in_slices(self, body: RoundBody, is_abandoned: bool) -> Iterator[None]:
+        unvetted_count = 0
+        for updates in iterate_slices(body.updates):
+            yield
+            accepted = [
+                item
+                for item in updates
+                if item.credit and (item.deferral_reason is None or item.standing.is_vetted)
+            ]
+            unvetted_count += len([item for item in accepted if not item.standing.is_vetted])
+            self.accepted_counts |= {
+                item.commit.key: item.commit.body.sequence_count for item in accepted
+            }
+            self.deferred_keys.update([item.commit.key for item in updates if item.deferral_reason])
+        if body.opening.capacity and not is_abandoned:
+            yield from self._renew_slots_in_slices(body.opening, unvetted_count)
+            yield from self._record_deliveries_in_slices(body)
+
+    def _renew_slots_in_slices(self, opening: RoundOpening, unvetted_count: int) -> Iterator[None]:
+        """An unaudited update may have cost nothing. In a full round, it therefore holds a slot
+        only for a key that has just won one with a ticket.
+        """
+        shard_size = opening.procedure.shard_sequence_count
+        limit = opening.parameters.slot_retention_rounds
+        is_full = 100 * len(self.accepted_counts) >= FULL_PERCENT * opening.capacity
+        is_full |= 100 * unvetted_count >= FULL_PERCENT * opening.newcomer_capacity
+        new_counts, self.standings = dict(self.accepted_counts), {}
+        # `vet_workers` can add a key between two slices. This renewal is then discarded.
+        for keys in iterate_slices(list(self._previous_standings)):
+            yield
+            for key in keys:
+                standing = self._previous_standings[key]
+                round_count = standing.round_count - 1
+                sequence_count = new_counts.pop(key, 0)
+                if sequence_count and (standing.is_vetted or standing.has_vested or not is_full):
+                    earned_count = SLOT_ROUNDS_PER_SHARD * sequence_count // shard_size
+                    round_count = earned_count + (round_count if round_count > 0 else 0)
+                    round_count = round_count if round_count < limit else limit
+                if round_count > (-MAX_IDLE_ROUND_COUNT if standing.is_vetted else 0):
+                    self.standings[key] = replace(standing, round_count=round_count)
+        for key, sequence_count in new_counts.items():
+            if round_count := SLOT_ROUNDS_PER_SHARD * sequence_count // shard_size:
+                self.standings[key] = WorkerStanding(min(limit, round_count))
+
+    def _record_deliveries_in_slices(self, body: RoundBody) -> Iterator[None]:
+        for key, _ in body.idle_slots:
+            if standing := self.standings.get(key):
+                standing.has_withheld = True
+        for updates in iterate_slices(body.updates):
+            yield
+            for update in updates:
+                if standing := self.standings.get(update.commit.key):
+                    standing.has_withheld = update.reveal is None
+                    if update.reveal:
+                        reason = update.deferral_reason
+                        standing.is_flagged = reason is not None and reason.is_failed_test

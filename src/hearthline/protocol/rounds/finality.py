@@ -1,31 +1,22 @@
 """Finalization: the round's record, its rewards, transfers and slashes, and the next pool state."""
 
-from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
-from dataclasses import dataclass, field
-from itertools import compress, repeat
-from typing import Any
+from collections.abc import Set
 
 from msgspec.structs import replace
 
 from hearthline.protocol.committees.committees import CommitteeResults
-from hearthline.protocol.committees.records import AuditTarget, Evidence, ValidatorResult
-from hearthline.protocol.committees.scores import ScoredUpdate
+from hearthline.protocol.committees.records import ValidatorResult
 from hearthline.protocol.crypto import (
     Digest,
     PublicKey,
-    Seed,
-    derive_round_seed,
     derive_signing_key,
     sign_message,
 )
-from hearthline.protocol.entries import RevealEntry
-from hearthline.protocol.ledger.backlog import describe_backlog, select_separate_keys
-from hearthline.protocol.ledger.claim_periods import RoundShares
-from hearthline.protocol.ledger.refunds import Award, RefundInputs
+from hearthline.protocol.ledger.backlog import describe_backlog
+from hearthline.protocol.ledger.postings import Postings, RoundPay
+from hearthline.protocol.ledger.refunds import RefundInputs
 from hearthline.protocol.ledger.suspects import compute_max_credit, count_false_claims
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
-from hearthline.protocol.ledger.vesting import Deferral
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
@@ -33,63 +24,16 @@ from hearthline.protocol.records import (
     RoundDiagnostics,
     RoundHeader,
     RoundRecord,
-    UpdateResult,
     compute_header_digest,
 )
-from hearthline.protocol.rounds.body_hasher import BodyHasher
+from hearthline.protocol.rounds.established import Renewal
+from hearthline.protocol.rounds.finality_cache import FinalityCache, WorkerSettlement
 from hearthline.protocol.rounds.round import Round
-from hearthline.protocol.scoring.credit import Credit
 from hearthline.protocol.scoring.decisions import FallbackReason
-from hearthline.protocol.scoring.measurements import ZeroReason
-from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rewards import (
-    PayInput,
     compute_validator_rewards,
-    compute_worker_rewards,
 )
 from hearthline.protocol.training.schedule import advance_schedule, choose_step
-
-_UPDATES_PER_SLICE = 500  # about 2 ms
-
-
-@dataclass
-class _WorkerSettlement:
-    """The parts of a round's record that depend only on its reveals and their scores."""
-
-    body: RoundBody  # with the fields up to `updates`
-    hasher: BodyHasher
-    totals: Counter[str] = field(default_factory=Counter)  # by field of the header
-    awards: list[Award] = field(default_factory=list)
-    deferrals: list[Deferral] = field(default_factory=list)  # without their disputes
-    shares: RoundShares | None = None
-    credible_amount: int = 0
-
-
-class FinalityCache:
-    """Work that can be done before finality. Its content never changes a result."""
-
-    def __init__(self) -> None:
-        self._inputs: object = None
-        self._settlement: _WorkerSettlement
-        self._slices: Iterator[None] = iter(())
-
-    def prepare_workers(self, round_: Round) -> Iterator[None]:
-        """Return an iterator that runs the remaining slices of `settle_workers`."""
-        attempt = round_.committees.attempt if round_.abandon_reason is None else None
-        version = attempt and (round_.committees.attempt_index, attempt.scores.version)
-        reveal_count = len(round_.submissions.reveals)
-        inputs = (round_.number, round_.abandon_reason, round_.phase, reveal_count, version)
-        if self._inputs != inputs:
-            self._inputs, body = inputs, _build_empty_body(round_)
-            self._settlement = _WorkerSettlement(body, BodyHasher(body))
-            scores = attempt.updates if attempt else {}
-            self._slices = _settle_workers(self._settlement, round_, scores)
-        return self._slices
-
-    def settle_workers(self, round_: Round) -> _WorkerSettlement:
-        """Return the workers' results."""
-        list(self.prepare_workers(round_))
-        return self._settlement
 
 
 def finalize_round(
@@ -104,14 +48,13 @@ def finalize_round(
     results = round_.committees.build_results()
     if round_.abandon_reason is not None:
         results = _discard_outcomes(results)
-    workers = cache.settle_workers(round_)
-    sample_seed = derive_round_seed(
-        secret, "audit-samples", round_.opening.job_number, round_.number
-    )
+    workers = cache.settle_workers(pool, round_)
+    pay = cache.build_pay(pool, round_, results.audits, results.sample_disputes)
     disputed_keys = pool.vesting.list_disputed_keys()
-    body, has_waived_dispute = _settle_round(pool, round_, results, workers, sample_seed)
+    body, has_waived_dispute = _settle_round(pool, round_, results, workers, pay, cache.postings)
     header = replace(_build_header(round_, body, workers, results), unix_time_s=unix_time_s)
-    _advance_pool(pool, round_, header, body)
+    pool.reference = workers.next_reference
+    _advance_pool(pool, round_, header, body, cache.renew_standings(pool, round_))
     disputed_keys.update(results.sample_disputes)
     _advance_fallback(pool, header, body, disputed_keys, has_waived_dispute=has_waived_dispute)
     statement = HeaderStatement(round_.number, pool.previous_digest)
@@ -135,126 +78,13 @@ def _discard_outcomes(results: CommitteeResults) -> CommitteeResults:
     return results._replace(sample_disputes={}, fallback_reason=None, reference_limits=None)
 
 
-def _build_empty_body(round_: Round) -> RoundBody:
-    assert round_.challenge is not None
-    return RoundBody(
-        opening=round_.opening,
-        seed=round_.seed,
-        challenge=round_.challenge,
-        score_batches=round_.disclosed_batches.score,
-        step_batch=round_.disclosed_batches.step,
-        updates=[],
-        validators=[],
-        juries=[],
-        audits=[],
-        transfers=[],
-        evidence=Evidence(),
-        reused_batches=round_.reused_batches,
-    )
-
-
-def _settle_workers(
-    settlement: _WorkerSettlement, round_: Round, scores: Mapping[int, ScoredUpdate]
-) -> Iterator[None]:
-    """Fill `settlement`, and yield after each slice of the work.
-
-    The objects of an update are not in the processor's cache. A short loop per column overlaps
-    those misses, and takes half the time of one loop that builds each update.
-    """
-    submissions, body = round_.submissions, settlement.body
-    is_abandoned = round_.abandon_reason is not None
-    zero_reason = ZeroReason.ROUND_ABANDONED if is_abandoned else ZeroReason.NOT_REVEALED
-    unscored, count = ScoredUpdate(Credit(zero_reason)), len(submissions.commits)
-    yield
-    outcomes = list(map(scores.get, range(count), repeat(unscored)))
-    results = [outcome.result for outcome in outcomes]
-    inputs = map(
-        PayInput,
-        [result.credit for result in results],
-        [shard.sequence_count for shard in submissions.shards],
-        submissions.standings,
-        [result.deferral_reason for result in results],
-    )
-    yield
-    rewards = compute_worker_rewards(body.opening, body.challenge.rules, list(inputs))
-    pending, deferred, shortfalls = rewards.pending, rewards.deferred, rewards.shortfalls
-    targets: list[AuditTarget] = []
-    for start in range(0, count, _UPDATES_PER_SLICE):
-        yield
-        part = slice(start, start + _UPDATES_PER_SLICE)
-        reveals = list(map(submissions.reveals.get, range(count)[part]))
-        updates = _build_updates(
-            round_, part, reveals, outcomes[part], pending[part], deferred[part]
-        )
-        settlement.hasher.add_updates(updates)
-        settlement.totals.update(_sum_updates(updates))
-        body.updates.extend(updates)
-        sketches = [entry.sketch if entry else b"" for entry in reveals]
-        targets += map(AuditTarget, repeat(round_.number), submissions.shards[part], sketches)
-        awards = map(Award, targets[part], pending[part], shortfalls[part])
-        settlement.awards += compress(awards, pending[part])
-        for target, update in zip(targets[part], updates, strict=True):
-            is_contradicted = update.replay and update.replay.is_contradicted and not update.reward
-            if update.deferred_reward or is_contradicted:
-                is_suspect = bool(update.deferral_reason and update.deferral_reason.is_failed_test)
-                settlement.deferrals.append(Deferral(target, update.deferred_reward, is_suspect))
-    yield
-    settlement.shares = rewards.build_shares(targets)
-    settlement.credible_amount = rewards.credible_amount
-
-
-def _build_updates(
-    round_: Round,
-    part: slice,
-    reveals: Sequence[RevealEntry | None],
-    outcomes: Sequence[ScoredUpdate],
-    rewards: Sequence[int],
-    deferred_rewards: Sequence[int],
-) -> list[UpdateResult]:
-    """Return the updates whose indexes are in `part`."""
-    submissions, results = round_.submissions, [outcome.result for outcome in outcomes]
-    columns: dict[str, Iterable[Any]] = {
-        "commit": submissions.commits[part],
-        "reveal": [entry and entry.message.body for entry in reveals],
-        "arrival_ms": [entry and entry.arrival_ms for entry in reveals],
-        "measurement": [outcome.measurement for outcome in outcomes],
-        "has_false_row": [outcome.has_false_row for outcome in outcomes],
-        "scorers": [outcome.scorers for outcome in outcomes],
-        "zero_reason": [result.zero_reason for result in results],
-        "credit": [result.credit for result in results],
-        "weight": [result.weight for result in results],
-        "reward": rewards,
-        "preview_digest": [entry and entry.preview and entry.preview.digest for entry in reveals],
-        "standing": submissions.standings[part],
-        "is_screened": map(round_.screened_indexes.__contains__, range(part.start, part.stop)),
-        "replay": [outcome.verdict for outcome in outcomes],
-        "no_weight_reason": [result.no_weight_reason for result in results],
-        "deferral_reason": [result.deferral_reason for result in results],
-        "deferred_reward": deferred_rewards,
-        "has_accused_row": [outcome.has_accused_row for outcome in outcomes],
-    }
-    return list(map(UpdateResult, *(columns[name] for name in UpdateResult.__struct_fields__)))
-
-
-def _sum_updates(updates: Sequence[UpdateResult]) -> dict[str, int]:
-    """Return the fields of a header that are totals of its round's `updates`."""
-    rewards = [update.reward for update in updates if update.reward]
-    claims = [update.deferred_reward for update in updates if update.deferral_reason]
-    return {
-        "accepted_count": len([update for update in updates if update.weight]),
-        "paid_count": len(rewards),
-        "worker_reward": sum(rewards),
-        "deferred_count": len(claims),
-        "deferred_amount": sum(claims),
-    }
-
-
 def _settle_round(
     pool: PoolState,
     round_: Round,
     results: CommitteeResults,
-    workers: _WorkerSettlement,
-    sample_seed: Seed,
+    workers: WorkerSettlement,
+    pay: RoundPay,
+    prepared: Postings | None,
 ) -> tuple[RoundBody, bool]:
     """Apply the round's slashes, awards and audits to `pool`.
 
@@ -267,7 +97,7 @@ def _settle_round(
     pool.progress.spent_amount += workers.totals["worker_reward"] + sum(rewards)
     if workers.credible_amount:
         pool.progress.last_payout = workers.credible_amount + sum(rewards)
-    transfers = _settle_awards(pool, round_, results, workers, sample_seed)
+    transfers = _settle_awards(pool, round_, results, workers, pay, prepared)
     pool.vesting.false_claim_count = count_false_claims(
         pool.vesting.false_claim_count, opening, transfers, pool.established.is_proven
     )
@@ -281,7 +111,7 @@ def _settle_round(
         remaining_budget = pool.progress.compute_unspent_budget(opening.parameters)
         refund_inputs = pool.vesting.build_refund_inputs(remaining_budget)
         refund_inputs = replace(refund_inputs, expired_keys=tuple(expired))
-        refunds = pool.vesting.issue_refunds(round_.number, sample_seed, refund_inputs)
+        refunds = pool.vesting.issue_refunds(round_.number, pay.sample_seed, refund_inputs)
         pool.progress.add_transfers(refunds)
         pool.progress.reserved_amount = pool.vesting.refunds.reserved_amount
         transfers += refunds
@@ -297,11 +127,6 @@ def _settle_round(
         refund_inputs=refund_inputs,
         evidence=results.evidence,
         vetted_keys=tuple(pool.established.named_keys),
-        idle_slots=tuple(
-            item
-            for item in round_.submissions.admission.standings.items()
-            if item[0] not in round_.submissions.indexes
-        ),
     )
     return body, any(expired.values())
 
@@ -317,35 +142,33 @@ def _settle_awards(
     pool: PoolState,
     round_: Round,
     results: CommitteeResults,
-    workers: _WorkerSettlement,
-    sample_seed: Seed,
+    workers: WorkerSettlement,
+    pay: RoundPay,
+    prepared: Postings | None,
 ) -> list[Transfer]:
     number, opening, vesting = round_.number, round_.opening, pool.vesting
-    transfers, awards = [], workers.awards
+    transfers = []
     if opening.procedure.mode == "open":
         reason = TransferReason.OPEN_TRAINING
         transfers = [
-            Transfer(award.target.shard.worker, award.amount, 0, reason, number) for award in awards
+            Transfer(award.target.shard.worker, award.amount, 0, reason, number)
+            for award in workers.awards
         ]
-        awards = []
-    deferrals = [
-        replace(item, dispute=results.sample_disputes.get(item.target.shard.worker))
-        for item in workers.deferrals
-    ]
     max_released_amount = vesting.deferred_amount
     if (unspent_budget := pool.progress.compute_unspent_budget(opening.parameters)) is not None:
         max_released_amount = max(0, unspent_budget - pool.progress.reserved_amount)
     transfers += vesting.settle_round(
         number,
-        sample_seed,
-        awards,
+        pay.sample_seed,
+        pay.awards,
         results.audits,
         results.unfinished_audits,
-        separate_keys=select_separate_keys(opening, workers.body.updates, len(vesting.accounts)),
-        deferrals=deferrals,
-        shares=workers.shares,
+        separate_keys=pay.separate_keys,
+        deferrals=pay.deferrals,
+        shares=pay.shares,
         max_suspect_credit=compute_max_credit(opening),
         max_released_amount=max_released_amount,
+        prepared=prepared,
     )
     if round_.abandon_reason is None:
         transfers += vesting.waive_audits(opening.parameters.last_waived_round)
@@ -354,7 +177,7 @@ def _settle_awards(
 
 
 def _build_header(
-    round_: Round, body: RoundBody, workers: _WorkerSettlement, results: CommitteeResults
+    round_: Round, body: RoundBody, workers: WorkerSettlement, results: CommitteeResults
 ) -> RoundHeader:
     assert round_.final_model is not None
     step_losses = round_.committees.step_losses if round_.abandon_reason is None else ()
@@ -393,16 +216,17 @@ def _build_header(
     )
 
 
-def _advance_pool(pool: PoolState, round_: Round, header: RoundHeader, body: RoundBody) -> None:
+def _advance_pool(
+    pool: PoolState, round_: Round, header: RoundHeader, body: RoundBody, renewal: Renewal
+) -> None:
     pool.final_round_number = round_.number
     pool.previous_digest = compute_header_digest(header)
     pool.model, pool.velocity = header.model, header.velocity
-    pool.reference = compute_next_reference(body)
     pool.schedule = advance_schedule(body.opening, header)
     pool.progress.add_round(body.opening.parameters, header, body.refund_inputs.claim_amount)
     if header.job_number != pool.job_number:  # the next job was logged during this round
         pool.reset_training()
-    accepted_keys = pool.established.add_round(body, header)
+    accepted_keys = pool.established.add_round(body, header, renewal)
     refund_amount = pool.vesting.refunds.sum_claim_refunds()
     pool.progress.claimed_amount = pool.vesting.deferred_amount + refund_amount
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
