@@ -1,4 +1,4 @@
-"""Recorded logs with their expected digests, which fix the rules of a protocol version.
+"""Recorded logs, which fix the rules of a protocol version, and the records that they yield.
 
 Run `python -m devtools.recorded_logs` once per protocol version, and never for a released one.
 """
@@ -6,7 +6,7 @@ Run `python -m devtools.recorded_logs` once per protocol version, and never for 
 import lzma
 from collections.abc import Callable
 from pathlib import Path
-from typing import Any
+from typing import Any, TypeVar
 
 import msgspec
 from msgspec.structs import replace
@@ -15,15 +15,16 @@ from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool, start_hostile_round
 from devtools.simulation.timing import Timing
 from hearthline.protocol import entries
-from hearthline.protocol.crypto import Digest, hash_tagged
+from hearthline.protocol.crypto import Digest, PublicKey, hash_tagged
 from hearthline.protocol.errors import Refusal
-from hearthline.protocol.genesis import TensorSpec
+from hearthline.protocol.genesis import BlobRef, DataSegment, TensorSpec
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundRecord, compute_header_digest
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 FIXTURE_DIRECTORY = Path(__file__).parents[1] / "tests" / "fixtures"
+T = TypeVar("T")
 WORKERS = world.build_keys("worker", 30)
 
 
@@ -36,16 +37,31 @@ class RecordedLog(msgspec.Struct, frozen=True):
     digests: list[tuple[Digest, Digest]] = []
 
 
-def get_log_path(protocol_version: int, name: str) -> Path:
-    """Return the file of scenario `name` under `protocol_version`."""
-    return FIXTURE_DIRECTORY / f"logs-{protocol_version}" / f"{name}.msgpack.xz"
+class StoredHistory(msgspec.Struct):
+    """A pool's records and its last checkpoint, which later versions must still open."""
+
+    genesis_json: bytes
+    secret: bytes
+    records: list[bytes]  # as JSON
+    checkpoint: bytes
+    jobs: list[bytes] = []  # as JSON, from job 2 on
 
 
-def read_log(protocol_version: int, name: str) -> RecordedLog:
-    """Read the log of scenario `name` under `protocol_version`."""
-    data = lzma.decompress(get_log_path(protocol_version, name).read_bytes())
-    log = msgspec.msgpack.decode(data, type=RecordedLog)
-    return log
+def get_fixture_path(name: str) -> Path:
+    """Return the file of the fixture `name`, such as `logs-5/large`."""
+    return FIXTURE_DIRECTORY / f"{name}.msgpack.xz"
+
+
+def read_fixture(name: str, value_type: type[T]) -> T:
+    """Decode the fixture `name` as a `value_type`."""
+    data = lzma.decompress(get_fixture_path(name).read_bytes())
+    return msgspec.msgpack.decode(data, type=value_type)
+
+
+def _write_fixture(name: str, value: object) -> None:
+    path = get_fixture_path(name)
+    path.parent.mkdir(exist_ok=True)
+    print(f"{name}: {path.write_bytes(lzma.compress(msgspec.msgpack.encode(value))):,} bytes")
 
 
 def replay_log(log: RecordedLog) -> tuple[list[RoundRecord], list[tuple[Digest, Digest]]]:
@@ -118,6 +134,36 @@ def _run_operations() -> SimulatedPool:
     return pool
 
 
+def _run_ledger() -> SimulatedPool:
+    """Refunds after a flood of copies, vetted cheaters with their fallback, and a second job."""
+    pool = _create_pool(7, full_reward_worker_count=2, plateau_rounds=0, total_budget=10**11)
+    honest_keys, sybils = WORKERS[:4], WORKERS[4:]
+
+    def run_round(contents: dict[PublicKey, world.Content]) -> None:
+        pool.start_round([*honest_keys, *contents], contents)
+        pool.run_until_final()
+
+    run_round({})
+    for _ in range(2):
+        run_round(dict.fromkeys(sybils, "copy"))
+    vetted_keys = world.build_keys("vetted", 100)
+    pool.vet_workers(vetted_keys)
+    run_round({key: "update" if index % 4 else "poison" for index, key in enumerate(vetted_keys)})
+    state, blob = pool.machine.pool, BlobRef("2" * 64, 1)
+    job = replace(
+        pool.machine.job,
+        number=2,
+        initial_model=blob,
+        data=DataSegment(blob, 500, blob.digest, blob.digest, 1000),
+        reference=world.REFERENCE,
+    )
+    pool.propose_entry(entries.StartJob(job, state.parameters, state.parameters, (0,)))
+    for _ in range(4):
+        run_round({})
+    run_round(dict.fromkeys(world.build_keys("newcomer", 40), "update"))  # leaves pay pending
+    return pool
+
+
 def _run_until_plateau() -> SimulatedPool:
     """A small pool with in-round audits, whose schedule and reference run until it stops."""
     pool = _create_pool(4, quorum_size=3, reference_workers=tuple(WORKERS[:2]))
@@ -154,6 +200,7 @@ def _run_large_pool() -> SimulatedPool:
 SCENARIOS: dict[str, Callable[[], SimulatedPool]] = {
     "collusion": _run_collusion,
     "large": _run_large_pool,
+    "ledger": _run_ledger,
     "operations": _run_operations,
     "plateau": _run_until_plateau,
 }
@@ -162,15 +209,18 @@ SCENARIOS: dict[str, Callable[[], SimulatedPool]] = {
 def main() -> None:
     """Record every scenario that has no log yet."""
     for name, run_scenario in SCENARIOS.items():
-        if (path := get_log_path(PROTOCOL_VERSION, name)).exists():
+        if get_fixture_path(f"logs-{PROTOCOL_VERSION}/{name}").exists():
             continue
         pool = run_scenario()
         log = RecordedLog(pool.genesis_json, pool.secret, pool.log)
-        log = replace(log, digests=replay_log(log)[1])
-        data = lzma.compress(msgspec.msgpack.encode(log))
-        path.parent.mkdir(exist_ok=True)
-        path.write_bytes(data)
-        print(f"{name}: {len(log.digests)} rounds, {len(data):,} bytes")
+        records, digests = replay_log(log)
+        checkpoint = pool.machine.get_checkpoint()
+        assert checkpoint is not None, f"scenario {name} ends in an open round"
+        encoded = list(map(msgspec.json.encode, records))
+        jobs = list(map(msgspec.json.encode, pool.machine.list_jobs()[1:]))
+        history = StoredHistory(pool.genesis_json, pool.secret, encoded, checkpoint, jobs)
+        _write_fixture(f"records-{PROTOCOL_VERSION}/{name}", history)
+        _write_fixture(f"logs-{PROTOCOL_VERSION}/{name}", replace(log, digests=digests))
 
 
 if __name__ == "__main__":

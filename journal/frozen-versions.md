@@ -40,6 +40,12 @@ Version 1 now converts to these structs, so only `compat/conversion.py` meets th
 Release 0.4.0 wrote every fixture: `records-2` to `records-4` (19 histories with their last checkpoints), `pool-0.4.0-unfinished-audit`, and
 `operator-entries-0.4.0`. The last has 180 random sequences of 40 batches, with the states that the old state machine reached; the frozen `state.py` reaches all of them.
 
+Release 0.5.0 wrote its own: `logs-5` and `records-5` (`python -m devtools.recorded_logs`), and `pool-0.5.0`. Their `ledger` scenario has what the other four
+lack: refunds, vetting by the operator, a fallback and a second job.
+
+Chat pools of 0.2.0, 0.3.0 and 0.4.0 each trained three shards (64, 37 and 8 sequences) under their own release and under 0.5.0. All nine updates and optimizer
+states were equal bit for bit, because an old job keeps `skips_redundant_positions` off.
+
 ## Wrong guesses
 
 - "The existing fixtures cover the ledger." No stored pool had an unfinished audit, and no recorded log had a refund, a waiver or a duplicate.

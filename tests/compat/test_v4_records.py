@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from devtools.recorded_logs import read_fixture
 from devtools.simulation import world
 from hearthline.compat import views
 from hearthline.compat.v4.record_checks import list_equality_claims
@@ -24,7 +25,6 @@ from tests.support.fixtures import FIXTURE_DIRECTORY
 from tests.support.stored_histories import (
     HISTORIES,
     list_history_problems,
-    read_fixture,
     read_history,
 )
 
@@ -61,7 +61,7 @@ def find_item(history, path, predicate):
 @pytest.mark.parametrize(("version", "name"), HISTORIES)
 def test_every_stored_round_verifies(version, name):
     history = read_history(version, name)
-    assert list_history_problems(history.genesis_json, history.records) == []
+    assert list_history_problems(history.genesis_json, history.records, history.jobs) == []
     pool_id = compute_pool_id(history.genesis_json)
     assert json.loads(history.records[0])["header"]["previous_digest"] == pool_id
     assert decode_genesis(history.genesis_json).model.value_count
@@ -208,7 +208,9 @@ def test_baseline_cannot_include_another_update(version):
     assert "baseline_indexes" in problems
 
 
-@pytest.mark.parametrize(("version", "name"), [item for item in HISTORIES if item[1] != "large"])
+@pytest.mark.parametrize(
+    ("version", "name"), [item for item in HISTORIES if item[0] < 5 and item[1] != "large"]
+)
 def test_views_keep_every_outcome(version, name):
     for data in read_history(version, name).records:
         stored, record = json.loads(data), views.decode_record(data)

@@ -7,6 +7,7 @@ import msgspec
 import pytest
 
 from devtools.pay_study import HONEST_WORK
+from devtools.recorded_logs import read_fixture
 from devtools.simulation import world
 from hearthline.compat.conversion import convert_value, remove_dropped_settings
 from hearthline.compat.replay import load_state
@@ -24,7 +25,6 @@ from tests.coordinator.test_replica import append_batch
 from tests.support.stored_histories import (
     continue_history,
     list_history_problems,
-    read_fixture,
     read_history,
 )
 

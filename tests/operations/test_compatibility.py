@@ -19,6 +19,7 @@ from hearthline.pool.settlement_files import get_settlement_path
 from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import build_settlement, summarize_settlement
+from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.worker.connection import check_statement
 from tests.support.fixtures import extract_fixture
 from tests.support.jobs import create_other_model, write_chats
@@ -173,13 +174,15 @@ UPGRADED_PARAMETERS = {
     "0.3.0-revision-2": set(),
     "0.4.0": set(),
     "0.4.0-unfinished-audit": set(),
+    "0.5.0": set(),
 }
 
 
 def upgrade_stored_pool(pool, url, release):
     status, balances = invoke_json("status", url)["status"], invoke_json("balances", url)
-    with pytest.raises(HearthlineError, match="pool upgrade"):
-        invoke_json("pool", "resume", pool.path)
+    if status["protocol_version"] < PROTOCOL_VERSION:
+        with pytest.raises(HearthlineError, match="pool upgrade"):
+            invoke_json("pool", "resume", pool.path)
     changes = invoke_json("pool", "upgrade", pool.path, "--set=max_rounds=999")["changes"]
     names = {change["name"].rpartition(".")[2] for change in changes}
     assert names == {"max_rounds", *UPGRADED_PARAMETERS[release]}

@@ -1,13 +1,13 @@
-"""Simulated histories whose records and last checkpoint release 0.4.0 wrote."""
-
-import lzma
+"""Simulated histories whose records and last checkpoint a release wrote."""
 
 import msgspec
 
 from devtools.pay_study import PayStudy
+from devtools.recorded_logs import StoredHistory, read_fixture
 from hearthline.compat.replay import load_state
 from hearthline.operations.record_checks import LedgerHistory, StoredRecord, find_stored_problems
 from hearthline.protocol.entries import SetPaused, SetProtocolVersion
+from hearthline.protocol.genesis import Job
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.version import PROTOCOL_VERSION
 from tests.support.fixtures import FIXTURE_DIRECTORY
@@ -19,27 +19,17 @@ HISTORIES = sorted(
 )
 
 
-class StoredHistory(msgspec.Struct):
-    genesis_json: bytes
-    secret: bytes
-    records: list[bytes]  # as JSON
-    checkpoint: bytes
-
-
-def read_fixture(name, value_type):
-    data = lzma.decompress((FIXTURE_DIRECTORY / f"{name}.msgpack.xz").read_bytes())
-    return msgspec.msgpack.decode(data, type=value_type)
-
-
 def read_history(version, name):
     return read_fixture(f"records-{version}/{name}", StoredHistory)
 
 
-def list_history_problems(genesis_json, records):
+def list_history_problems(genesis_json, records, later_jobs=()):
     """Return what `verify` finds in the JSON `records`, which begin with round 1."""
     ledger, problems, previous = LedgerHistory(), [], None
+    jobs = [None, *(msgspec.json.decode(data, type=Job) for data in later_jobs)]
     for stored in map(StoredRecord, records):
-        problems += find_stored_problems(genesis_json, stored, previous)
+        job = jobs[stored.view.header.job_number - 1]
+        problems += find_stored_problems(genesis_json, stored, previous, job)
         problems += ledger.add_round(stored)
         previous = stored
     return problems
