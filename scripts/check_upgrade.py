@@ -124,18 +124,11 @@ class Release:
             "settlements": self.export_settlements(url, has_vesting),
         }
 
-    def export_settlements(self, url: str, has_vesting: bool) -> list[str]:
-        """Return a range export and any recorded settlement, each as CSV and as JSON."""
-        selections = [["--first-round=1", "--last-round=3"]]
-        if has_vesting:
-            selections = [[*selections[0], "--allow-overlap"], ["--number=1"]]
-        elif self.has_vesting:
-            selections[0].append("--allow-overlap")
-        return [
-            self.run_command("settlement", url, *options, "--allow-revoked-addresses", *encoding)
-            for options in selections
-            for encoding in ([], ["--json"])
-        ]
+    def export_settlements(self, url: str, is_recorded: bool) -> list[str]:
+        """Return the first settlement as CSV and as JSON."""
+        options = ["--number=1"] if is_recorded else ["--first-round=1", "--last-round=3"]
+        command = ["settlement", url, *options, "--allow-revoked-addresses"]
+        return [self.run_command(*command), self.run_command(*command, "--json")]
 
 
 def wait_until(predicate: Callable[[], object]) -> None:
