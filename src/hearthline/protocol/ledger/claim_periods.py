@@ -51,15 +51,17 @@ class RoundShares(NamedTuple):
     max_amount: int | None  # of all tiers, if `total_budget` has limited them
     shares: Sequence[tuple[Tier, PublicKey, Share]]
 
-    def select_refunded_tiers(self, *, is_suspect: bool) -> "RoundShares":
-        """Return the shares that price the suspect tier or the others, with only its shortfalls."""
-        if not is_suspect:
-            return self._replace(shares=[row for row in self.shares if row[0] < Tier.SUSPECT])
-        shares = [
-            (tier, key, share if tier is Tier.SUSPECT else replace(share, shortfall=0))
-            for tier, key, share in self.shares
-        ]
-        return self._replace(shares=shares)
+
+def select_refunded_tiers(
+    shares: Sequence[tuple[Tier, PublicKey, Share]], *, is_suspect: bool
+) -> list[tuple[Tier, PublicKey, Share]]:
+    """Return the shares that price the suspect tier or the others, with only its shortfalls."""
+    if not is_suspect:
+        return [row for row in shares if row[0] < Tier.SUSPECT]
+    return [
+        (tier, key, share if tier is Tier.SUSPECT else replace(share, shortfall=0))
+        for tier, key, share in shares
+    ]
 
 
 class ClaimPeriod(msgspec.Struct):

@@ -18,6 +18,9 @@ from hearthline.protocol.ledger.claim_periods import (
     NEGLIGIBLE_PERCENT,
     ClaimPeriod,
     RoundShares,
+    Share,
+    Tier,
+    select_refunded_tiers,
 )
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.slices import iterate_slices
@@ -153,7 +156,11 @@ class RefundLedger(msgspec.Struct):
             yield from period.add_round_in_slices(round_number, round_, draws)
             return
         for is_suspect in (False, True):
-            part = round_.select_refunded_tiers(is_suspect=is_suspect)
+            rows: list[tuple[Tier, PublicKey, Share]] = []
+            for shares in iterate_slices(round_.shares):
+                yield
+                rows += select_refunded_tiers(shares, is_suspect=is_suspect)
+            part = round_._replace(shares=rows)
             if any(share.shortfall for _, _, share in part.shares):
                 new_period = ClaimPeriod(len(part.shares), round_number, is_suspect=is_suspect)
                 periods = [item for item in self.claim_periods if item.is_suspect == is_suspect]
