@@ -61,6 +61,7 @@ The other entries follow, by the protocol version for which they were written. L
 - [The log around the deadline](log-under-load.md)
 - [The log under a backlog of reveals](log-backlog.md)
 - [The state machine's CPU time](state-machine-cost.md)
+- [From the last vote to the workers' results](after-the-last-vote.md)
 - [The later runs on many machines](scale-runs.md)
 - [After the seal: rooflines, lost sums and late polls](after-the-seal.md)
 - [A small pool on a real task](small-pool.md)

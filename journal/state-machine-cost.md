@@ -1,7 +1,7 @@
 # The state machine's CPU time
 
 Every coordinator applies every entry on one core. The goal after the reveal deadline was 0.5 s with 20,000 workers and 1 s with 100,000.
-**Both were missed:** it takes 0.7-0.9 and 2.8-3.1 s, about half of what 0.4.0 took. The final batch, which clients always wait for, is no faster than in 0.4.0.
+**Both were missed:** it takes 0.7-0.9 and 2.8-3.1 s, about half of what 0.4.0 took. The final batch, which clients always wait for, stayed at 0.9-1.0 s; [a later change](after-the-last-vote.md) took it to 0.2-0.4 s.
 
 ## Method
 
@@ -12,7 +12,7 @@ It prints a digest of the final state, which includes the header's. That digest 
 
 CPU seconds in three alternating runs, on a VM with other load. The last column also has other changes to sums and previews.
 
-| | 0.4.0 | Version 5 at 302245f | Now |
+| | 0.4.0 | Version 5 at 302245f | After these changes |
 |---|---|---|---|
 | **20,000:** after the deadline | 1.35, 1.60, 1.39 | 1.50, 1.44, 1.68 | 0.68, 0.87, 0.94 |
 | Of that, the final batch | 0.18, 0.20, 0.21 | 0.33, 0.29, 0.39 | 0.18, 0.20, 0.24 |
@@ -69,11 +69,11 @@ A full garbage collection took 0.98 s with 100,000 workers, and a young one up t
 ## What remains
 
 With 100,000 workers: entries 0.55 s, of which 6,400 late reveals take 0.3; scoring and bundling the last wave 0.6; settling and hashing 0.9; and the final batch 0.9.
-Six tenths of that batch post awards, claims and shares to the ledger, and a fifth renews standings.
+Six tenths of that batch posted awards, claims and shares to the ledger, and a fifth renewed standings; both now precede it.
 
 | Option | Why not |
 |---|---|
-| Posting awards after the header is published | It would save about 0.5 s, and 0.1 s with 20,000. But a round's own expiries and refunds read those accounts, and readers would see a half-applied round. It needs a new order in the rules and in `verify`, and is the next step. |
+| Posting awards after the header is published | It would save about 0.5 s, and 0.1 s with 20,000. But a round's own expiries and refunds read those accounts, and readers would see a half-applied round. It needs a new order in the rules and in `verify`. Posting them [beforehand](after-the-last-vote.md) needs neither. |
 | Hashing each leaf's results when it locks | A diluted round's rewards depend on every credit, so the digest would need a structure that every verifier repeats. It would move 0.5 s, which the step vote often hides. |
 | Credits in NumPy | They square values of up to 53 bits, so the rules would exist twice. They take 0.2 s. |
 | One entry for a batch of receipts | A proposal already holds many. Nearly all of a reveal's 40 µs are its hash, its nine feeds and their backlogs. |
