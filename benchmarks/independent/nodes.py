@@ -46,6 +46,7 @@ SHORT_SETTINGS = {
     "max_workers": 32,
     "quorum_size": 3,
 }
+VALIDATOR_NICENESS = 5  # or their replays starve the client and the servers on shared cores
 JOB_RANKS = (12, 16, 8)
 MATRIX_SETTINGS = {"max_rounds": 0, "plateau_rounds": 0, "certification_size": 2}
 
@@ -128,6 +129,8 @@ def run_node(options, name, data_directory, namespace_path):
             os.dup2(log_file.fileno(), descriptor)
     urls = list(read_urls(pool_directory, "coordinators").values())
     directory, cache_directory = pool_directory / "nodes" / name, pool_directory / "cache"
+    if role == "validator" and options.schedule == "matrix":
+        os.nice(VALIDATOR_NICENESS)
     if name in read_dishonest_keys(pool_directory):
         run_dishonest_validator(urls, directory, cache_directory, options)
     arguments = [str(pool_directory), name, f"--data-directory={data_directory}"]
