@@ -54,10 +54,16 @@ def list_vetted_cheaters(options, episode_index):
     return [Identity(seed, "vetted-cheater", index) for index in range(VETTED_CHEATER_COUNT)]
 
 
+def count_keys(options, behavior):
+    if options.schedule == "matrix" and behavior.category == NOISE:
+        return behavior.key_count // 3  # one client process also has the vetted cheaters
+    return behavior.large_key_count if options.large else behavior.key_count
+
+
 def list_identities(options):
     return [
         Identity(options.seed, name, index)
         for name, behavior in BEHAVIORS.items()
         if behavior.is_in_short_run or not options.short
-        for index in range(behavior.large_key_count if options.large else behavior.key_count)
+        for index in range(count_keys(options, behavior))
     ]

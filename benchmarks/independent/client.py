@@ -182,7 +182,7 @@ class Client:
         identities, rows = list(self._identities), job.training_rows
         for event in read_events(self._options.directory / OPERATOR_FILE):
             if event["kind"] == "cheating-round" and event["first_round"] == submitter.round_number:
-                identities += list_vetted_cheaters(self._options, event["episode_index"])
+                identities[:0] = list_vetted_cheaters(self._options, event["episode_index"])
         if opening["round_number"] % FLOOD_INTERVAL == 0:
             seed = f"{self._options.seed}/{opening['round_number']}"
             identities += [
@@ -208,7 +208,7 @@ class Client:
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(observer.probe_credentials(opening))
             seeds = asyncio.gather(*map(submitter.reserve_slot, model_users))
-            for identity in set(identities) - set(model_users):
+            for identity in (item for item in identities if item not in model_users):
                 tasks.create_task(submit_noise(identity))
             model = await observer.fetch_blob(opening["model"])
             adapter = wire.decode_model(job.spec, model)

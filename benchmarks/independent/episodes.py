@@ -9,7 +9,7 @@ import signal
 import sys
 import time
 
-from benchmarks.independent.behaviors import list_vetted_cheaters
+from benchmarks.independent.behaviors import list_identities, list_vetted_cheaters
 from benchmarks.independent.history import OPERATOR_FILE
 from benchmarks.independent.hosts import COORDINATOR_COUNT, VIRTUAL_HOST_COUNT, get_host_index
 from benchmarks.independent.nodes import list_job_arguments, read_urls
@@ -39,10 +39,12 @@ class Operator:
     async def run_episodes(self):
         names, pool_directory = self._options.episodes, self._options.pool_directory
         await self._wait_for_status(lambda status: status["round_number"])
-        await self._run_command("apply", pool_directory)
+        identities = [item for item in list_identities(self._options) if item.behavior == "honest"]
         for index in (i for i, name in enumerate(names) if name.endswith(":fallback")):
-            keys = [identity.key for identity in list_vetted_cheaters(self._options, index)]
-            await self._run_command("vet-workers", pool_directory, *keys, vetted_keys=keys)
+            identities += list_vetted_cheaters(self._options, index)
+        keys = [identity.key for identity in identities]
+        await self._run_command("vet-workers", pool_directory, *keys, vetted_keys=keys)
+        await self._run_command("apply", pool_directory)
         for index, name in enumerate(names):
             await self._run_episode(index, *name.split(":"))
         await self._run_command("set", pool_directory, "max_rounds=1", "replays_per_validator=32")

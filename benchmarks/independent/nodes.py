@@ -49,6 +49,7 @@ SHORT_SETTINGS = {
 VALIDATOR_NICENESS = 5  # or their replays starve the client and the servers on shared cores
 JOB_RANKS = (12, 16, 8)
 MATRIX_SETTINGS = {"max_rounds": 0, "plateau_rounds": 0, "certification_size": 2}
+MATRIX_SETTINGS["draw_percent"] = 30  # the vetted cheaters must reserve by the cutoff
 
 
 def split_corpus(options, paths):

@@ -224,7 +224,13 @@ def count_extra_replay_tokens(history, body, key):
     shard_sizes = sizes[False] + [opening["procedure"]["shard_sequence_count"]] * own_count
     max_count = 3 * opening["parameters"]["replays_per_validator"]
     sequence_count = sum(sorted(shard_sizes, reverse=True)[INCLUDED_REPLAY_COUNT:max_count])
-    return PASSES_PER_REPLAYED_TOKEN * sequence_count * history.genesis["model"]["sequence_length"]
+    spec, shard_size = history.genesis["model"], opening["procedure"]["shard_sequence_count"]
+    for usage in history.events["usage"]:  # no record has the replay of a key that never revealed
+        if (usage["key"], usage["round_number"]) == (key, opening["round_number"]):
+            count = usage["replay_evaluation_count"] * spec["batch_sequence_count"]
+            count = min(count / PASSES_PER_REPLAYED_TOKEN, max_count * shard_size)
+            sequence_count = max(sequence_count, count - INCLUDED_REPLAY_COUNT * shard_size)
+    return PASSES_PER_REPLAYED_TOKEN * sequence_count * spec["sequence_length"]
 
 
 def check_validators(history):
