@@ -1,3 +1,42 @@
 # The independent check of release 0.5.0
 
-The author of this check wrote none of the product. The [black-box check](../benchmarks/independent/README.md) lists the promises.
+The author of this check wrote none of the product. It extends the [black-box check](../benchmarks/independent/README.md), whose README has each rule that a record is compared with.
+
+## Promises
+
+| Promise | Source | Checked by |
+|---|---|---|
+| An update counts only with a timely, matching commit and a quorum's score; others earn zero | brief, P1 | Signatures, commitments and medians are recomputed, and late and swapped messages are sent in each round. New: the opening commits to a fresh seed. Only `verify` repeats the committee draw, whose order the manual does not specify. |
+| A published model never changes, and is recomputable | brief, P2 | Every read of a fact equals the first, and each model is recomputed. New: the step follows from its losses, the velocity carries over, and update files are canonical. |
+| Acknowledged rewards survive; one payment per round | brief, P3 | Each account and status equals the sum of the records. New: an account's entries and claims, no expiry, and acknowledged addresses, vettings and jobs. |
+| Rounds are in strict order, and never partly final | brief, P4 | Reads are linearizable, and headers form one chain. New: each number is either final or lost. |
+| A validator's work is bounded | brief, P5 | Signed token counts. New: `usage.jsonl` against the manual's two limits. Both are the validator's own counters. |
+| Noise, copies and poison earn nothing; honest work is paid | brief, P6 | The client knows what each key did. New: vetted keys that copy. Poison is an untrained update here; the [studies](certification-study.md) train real backdoors. |
+| A refuted sample, a failed audit or a restore makes rounds fall back | protocol | The cause is derived for each round. New: restores. |
+| A minority's fault moves no deadline, and rounds continue | protocol, deployment | New for slow links and a lost site. An episode fails after 240 s without its next round. |
+| A reveal that is ready by send-by counts | protocol | Standard and independent clients upload just before it. |
+| A restore keeps every command, settlement and round that is 10 s old, and reuses no number or batch | restore | New. |
+| A job keeps the ledger, starts once, and leaks no held-out text | operator | New, also for a command that is killed and repeated. |
+| Each vested amount is settled once | operator | Two concurrent `settle` commands follow every second round. |
+| Nothing is disclosed before its phase | protocol | Probes run throughout. |
+
+Not checked here, because each needs another kind of pool and has its own tests: upgrades, restores from a backup or a bucket, `total_budget` and expiries in a flood,
+open training, membership changes, retention, abandonment, stake delays and rate limits. Only `verify`, which runs at the end, repeats the half that a passed audit holds, and each key's refund.
+All coordinators of a run share one `held-out/` directory, so no run makes one fetch that file from a peer.
+
+## Three doubts about the checker
+
+| Doubt | Finding | Now |
+|---|---|---|
+| Its decoder accepts packed files that are not canonical. | True: any width, padding and trailing bytes, and any plain header. | It refuses all of them, and nine such files are tested. The product also accepts a larger width and any padding. That is harmless: a commitment binds the bytes, and both readers give the same values. |
+| P3 trusts recorded expiries. | True: one recorded expiry excused any missing claim for the rest of the run. | These pools have no `total_budget` and few claims, so any expiry is a violation, and claims must add up exactly for each key. |
+| The tests' TCP proxy no longer counts probes. | Right for its three users, which bound the bytes of uploads. But it dropped each whole chunk that had a probe's path. | It subtracts only the probe's request. |
+
+Each test in `tests/independent/` that tampers with a history expects its violation. Fourteen are new, and each of those names the rule that must fail.
+
+## Checks that were wrong
+
+| Check | Why | Replacement |
+|---|---|---|
+| Every mean that a home sends is the final one. | The first refuted sample failed it: the mean with the cheaters had been sent before the seal. The API says that one may be replaced until finality. | The client asks again after finality, and that mean must be exact. **An earlier one is no longer compared.** |
+| A validator's replays are estimated from the record. | No record has the replay of a key that never reveals. With shards as large as a batch, validators exceeded the estimate, with at most 68 evaluations for replays where the manual allows 150. | The logged replays count too, up to the same cap as before. **That is looser in such rounds;** the limit on everything else is unchanged. |

@@ -47,7 +47,7 @@ class Operator:
         await self._run_command("apply", pool_directory)
         for index, name in enumerate(names):
             await self._run_episode(index, *name.split(":"))
-        await self._run_command("set", pool_directory, "max_rounds=1", "replays_per_validator=32")
+        await self._run_command("set", pool_directory, "max_rounds=1", "replays_per_validator=80")
 
     async def _run_episode(self, index, fault, event):
         status = await self._wait_for_status(lambda status: status["phase"] == "commit")

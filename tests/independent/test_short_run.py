@@ -6,8 +6,10 @@ import subprocess
 import sys
 from pathlib import Path
 
+import numpy as np
 import pytest
 
+from benchmarks.independent import ledger_checks, recovery_checks, round_checks, wire
 from benchmarks.independent.history import History
 from benchmarks.independent.nodes import read_dishonest_keys
 from benchmarks.independent.report import check_history
@@ -148,8 +150,7 @@ def release_without_claim(history):
 
 
 def expire_claim(history):
-    key = find_accepted_update(history)["commit"]["key"]
-    history.records[max(history.records)]["body"]["refund_inputs"]["expired_keys"].append(key)
+    history.records[1]["body"]["refund_inputs"]["expired_keys"].append("0" * 64)
 
 
 def hide_claim_in_account(history):
@@ -157,9 +158,8 @@ def hide_claim_in_account(history):
 
 
 def repeat_ledger_entry(history):
-    accounts = history.list_responses(r"/v1/accounts/\w+")
-    entries = next(account["entries"] for account in accounts if account["entries"])
-    entries.append(entries[0])
+    entry = {"round_number": 0, "worker_reward": 0, "transfers": []}
+    history.list_responses(r"/v1/accounts/\w+")[-1]["entries"] += [entry, entry]
 
 
 def lose_payout_addresses(history):
@@ -196,18 +196,18 @@ def lose_old_final_round(history):
 
 
 def reuse_lost_batch(history):
-    event = history.list_successes(r"/v1/rounds/\d+/batches/.*")[0]
-    history.lost_events.append(event | {"lost_round": 0})
+    event = {"path": "/v1/rounds/1/batches/step", "status": 200, "response": {"tokens": ""}}
+    history.events["request"].append(event)
+    history.lost_events.append(event)
 
 
 def replace_seed(history):
     history.records[1]["body"]["seed"] = "0" * 64
 
 
-def choose_harmful_step(history):
-    header = next(item["header"] for item in history.records.values() if item["header"]["step"])
-    losses = dict(header["step_losses"])
-    header["step_losses"] = list((losses | {header["step"]: losses[0] + 1}).items())
+def skip_best_step(history):
+    header = history.records[1]["header"]
+    header["step_losses"] = [[0, 2], [header["step"] + 1, 1]]
 
 
 def replace_velocity(history):
@@ -221,12 +221,14 @@ def exceed_scoring_bound(history):
 
 
 def serve_wrong_mean(history):
-    for event in history.list_successes(r"/v1/means/\d+\?.*"):
-        data = history.read_blob({"digest": event["response"]})
-        (history.directory / "blobs" / "mean").write_bytes(
-            data[:-4] + bytes(255 - i for i in data[-4:])
-        )
-        event["response"] = "mean"
+    data = wire.encode_tensors("mean", {"mean": np.zeros(4, np.int16)})
+    (history.directory / "blobs" / "mean").write_bytes(data)
+    event = {"path": "/v1/means/1?", "status": 200, "response": "mean", "start_s": float("inf")}
+    history.events["request"] = [*history.list_successes("/v1/status"), event]
+
+
+def check_first_mean(history):
+    round_checks.check_means(history, 1, np.ones(4, np.int16))
 
 
 def read_history(run_directory):
@@ -234,27 +236,28 @@ def read_history(run_directory):
 
 
 @pytest.mark.parametrize(
-    ("modify_history", "description"),
+    ("modify_history", "run_check", "description"),
     [
-        (expire_claim, "no claim expires without a flood"),
-        (hide_claim_in_account, "an account has its claims"),
-        (repeat_ledger_entry, "a round has one entry, with its reward"),
-        (lose_payout_addresses, "a payout address is kept"),
-        (lose_vetting, "a vetting is kept"),
-        (lose_job, "an acknowledged job is kept"),
-        (lose_round_without_restore, "exactly the restores lose rounds"),
-        (lose_old_final_round, "an old final round is kept"),
-        (reuse_lost_batch, "a lost batch is skipped"),
-        (exceed_scoring_bound, "scoring is bounded"),
-        (serve_wrong_mean, "a home serves the final mean"),
-        (replace_seed, "the opening commits to a new seed"),
-        (choose_harmful_step, "the largest step near the lowest loss wins"),
-        (replace_velocity, "a round starts from its job's last model and velocity"),
+        (expire_claim, ledger_checks.check_claims, "no claim expires without a flood"),
+        (hide_claim_in_account, ledger_checks.check_claims, "an account has its claims"),
+        (repeat_ledger_entry, ledger_checks.check_ledger, "a round has one entry"),
+        (lose_payout_addresses, recovery_checks.check_acknowledgements, "a payout address is kept"),
+        (lose_vetting, recovery_checks.check_acknowledgements, "a vetting is kept"),
+        (lose_job, recovery_checks.check_acknowledgements, "an acknowledged job is kept"),
+        (lose_round_without_restore, recovery_checks.check_restores, "exactly the restores lose"),
+        (lose_old_final_round, recovery_checks.check_restores, "an old final round is kept"),
+        (reuse_lost_batch, recovery_checks.check_lost_batches, "a lost batch is skipped"),
+        (exceed_scoring_bound, round_checks.check_usage, "scoring is bounded"),
+        (serve_wrong_mean, check_first_mean, "a home serves the final mean"),
+        (replace_seed, round_checks.check_chain, "the opening commits to a new seed"),
+        (skip_best_step, round_checks.check_models, "the largest step near the lowest loss wins"),
+        (replace_velocity, round_checks.check_chain, "a round starts from its job's last model"),
     ],
 )
-def test_named_check_fails(run_directory, modify_history, description):
+def test_named_check_fails(run_directory, modify_history, run_check, description):
+    """These changes need no update, step or reward: a loaded machine's rounds may have none."""
     modify_history(history := read_history(run_directory))
-    check_history(history)
+    run_check(history)
     violations = (item for items in history.violations.values() for item in items)
     assert any(item.startswith(description) for item in violations)
 
