@@ -187,8 +187,8 @@ def rotate_token(pool_path: PoolArgument, name: NameArgument, as_json: JsonOptio
         pool_path, lambda connection, pool: rotate_storage_token(connection, pool, name)
     )
     text = (
-        f"Revoked the token of {name}. Restart the node, with a new "
-        "`hearthline pool join-token` if it runs on another machine."
+        f"Revoked the token of {name}. Restart the node. Another machine needs this pool.toml if "
+        "it has the secret, and otherwise a new `hearthline pool join-token`."
     )
     print_result({"name": name, "token_version": version}, text, as_json)
 

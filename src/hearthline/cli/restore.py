@@ -138,8 +138,8 @@ def _describe_result(result: "RestoreResult", options: "RestoreOptions") -> Iter
     if not options.is_planned_move:
         yield "All payout addresses are revoked; ask their owners to set them again."
         yield (
-            "All storage tokens are revoked; restart each storage node, with a new "
-            "`hearthline pool join-token` if it runs on another machine."
+            "All storage tokens are revoked; restart each storage node. Another machine needs this "
+            "pool.toml if it has the secret, and otherwise a new `hearthline pool join-token`."
         )
         yield (
             "The pool is paused. Repeat your changes since the backup, then run "
