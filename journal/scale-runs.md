@@ -83,14 +83,6 @@ I had guessed that the handshakes cost the seal 3 s. They are gone (about 100 in
 It now waits for 55 and 84 reveals that were answered after 5 s, mostly on a few busy machines: three nodes had 43 of the 84. They spent up to 10 s in a queue or on copies,
 while the mean machine was 38-72% busy. A worker now stays with a node that says it is busy, which ended the collapse, but may have lengthened this tail. A second round fits in memory, with 3.7 GB to spare.
 
-## What stands in the way
-
-1. **The seal waits for the busiest machine.** Storage shares its cores with validators at equal priority, and priorities were not tried. Nor do replicas take over from a node that is merely busy.
-2. **From the seal to 99% takes 5.2 s at best,** so 6 s needs both ends. The step vote takes 1.5-2 s, and delivery 2 s more. In round 2, range sums took 3.2 s, for a reason that I did not find.
-3. **100,000 workers** are limited by the coordinators' single loop.
-4. **40 MB updates** are limited by a storage loop's 150 MB/s on these tunnels. The changes against duplicates have not run on several machines, nor has the full 4,000.
-5. **`plan`** predicts 6.1, 19 and 15 s for the first client of the storm, the many workers and the eighth of the real size. They took 13-15, 44 and 42 s. Its rates need a fit to the final design.
-
 ## Process priorities
 
 **Question.** Do the busiest machines delay the seal because their validators take CPU time from the storage node? Only machines with four cores of their own, unequal processors
@@ -110,8 +102,22 @@ My first plan was a plain `nice`, which would have done nothing: Linux's autogro
 
 ## The log under a backlog, and 40 MB with priorities
 
-**Questions.** The coordinators now [keep their throughput under a backlog](coordinator-loop.md) in the rehearsal. Does that hold with 100,000 real clients, which the rehearsal has twice failed to predict?
+**Questions.** The coordinators now [keep their throughput under a backlog](log-backlog.md) in the rehearsal. Does that hold with 100,000 real clients, which the rehearsal has twice failed to predict?
 And does storage's priority, with hashing off its loop, lift the 150 MB/s of a node on these tunnels? One round of `many-workers`, and one of an eighth of `real-size`.
+
+**Many workers: 14.8 s instead of 46.1.** The run has both the log's changes and storage's priority, so it does not separate them. I stopped it before `verify`.
+
+| Ends at, s | Seal | Scores | Mean | The final entry | First client | 99% |
+|---|---|---|---|---|---|---|
+| | 8.0 | 9.2 | 9.9 | 11.2 | 14.6 (a probe) | 14.8 |
+
+The coordinators' loops were still 93-99% busy, and the slowest reveals waited 6 s for the log. Three more seconds passed between the final entry and the results.
+The run also showed a fault of the scenario: 14,920 of 80,000 honest updates were paid but not merged, because their keys reserved after the cutoff.
+That is 5% of the commit window, 13 s in this shortened window, and the log needs about 16 s for 100,000 reservations. The default window gives 24 s, and the scenario now has as much.
+I had not read those counts in the earlier run.
+
+**An eighth of the real size: 34.7 s instead of 44.3,** verified. The seal came at 14.5 s instead of 23.9, but 29 of 464 reveals were refused instead of 18.
+At the peak, the tunnels took as much CPU time as the storage nodes (12 and 15 of 52 cores), and the busiest machines were saturated. The mean machine carried 110 MB/s.
 
 ## The release's design
 
