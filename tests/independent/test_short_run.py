@@ -256,6 +256,7 @@ def read_history(run_directory):
 )
 def test_named_check_fails(run_directory, modify_history, run_check, description):
     """These changes need no update, step or reward: a loaded machine's rounds may have none."""
+    assert run_check is check_first_mean or run_check in sys.modules[run_check.__module__].CHECKS
     modify_history(history := read_history(run_directory))
     run_check(history)
     violations = (item for items in history.violations.values() for item in items)

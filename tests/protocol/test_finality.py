@@ -7,16 +7,16 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
-from hearthline.protocol import slices
+from hearthline.protocol import entries, slices
 from hearthline.protocol.committees import pay
 from hearthline.protocol.crypto import check_signatures, derive_signing_key, sign_message
-from hearthline.protocol.entries import VetWorkers
+from hearthline.protocol.errors import Refusal
 from hearthline.protocol.ledger import postings
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.records import compute_body_digest, compute_header_digest, is_header_signed
 from hearthline.protocol.rounds import established, finality_cache
-from tests.support.simulation import create_pool, create_vetted_pool
+from tests.support.simulation import advance_time, create_pool, create_vetted_pool
 
 
 def test_pool_signs_the_header_whose_digests_cover_the_stored_bytes():
@@ -113,7 +113,9 @@ def test_key_that_is_vetted_after_the_preparation_stays_vetted(diluted_log):
         machine.apply_batch(batch)
     list(machine.prepare_finality())
     (key,), batch = world.build_keys("newcomer", 1), diluted_log.log[-1]
-    assert machine.apply_batch(replace(batch, entries=[VetWorkers((key,)), *batch.entries])).record
+    assert machine.apply_batch(
+        replace(batch, entries=[entries.VetWorkers((key,)), *batch.entries])
+    ).record
     assert machine.pool.established.get_standing(key).is_vetted
 
 
@@ -123,3 +125,30 @@ def test_signatures_that_are_checked_on_threads_keep_their_order():
     forged = replace(valid, body=HeaderStatement(2, pool_id))
     expected = [index % 7 > 0 for index in range(1201)]
     assert check_signatures(pool_id, [valid if item else forged for item in expected]) == expected
+
+
+@pytest.mark.parametrize(
+    "build_entry",
+    [
+        lambda machine: entries.AbandonRound(3, "test"),
+        lambda machine: entries.SetParameters(replace(machine.parameters, total_budget=1)),
+        lambda machine: entries.RecordSettlement(1, 2, is_paid=True),
+        lambda machine: entries.SetPaused(True),
+    ],
+    ids=["abandon", "budget", "settlement", "pause"],
+)
+def test_operator_entry_after_the_preparation_has_the_same_effect(diluted_log, build_entry):
+    *batches, last = diluted_log.log
+    entry, results = build_entry(diluted_log.machine), []
+    for is_prepared in (False, True):
+        machine = StateMachine(diluted_log.genesis_json, diluted_log.secret)
+        for batch in batches:
+            machine.apply_batch(batch)
+        list(machine.prepare_finality() if is_prepared else ())
+        assert (machine._finality_cache.postings is not None) == is_prepared
+        advance_time(machine, machine.time_ms + 40_000)  # the round is then overdue
+        batch = replace(last, time_ms=machine.time_ms, entries=[entry, *last.entries])
+        result = machine.apply_batch(batch)
+        assert result.record and not isinstance(result.outcomes[0], Refusal)
+        results.append((result.record, machine.get_checkpoint()))
+    assert results[0] == results[1]
