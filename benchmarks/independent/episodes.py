@@ -163,8 +163,10 @@ class Operator:
 
     async def _copy_disks(self):
         names = self._list_lossy_nodes()
+        paths = list(map(self._nodes.get_data_directory, names))  # of nodes that may be starting
+        await self._wait_for_status(lambda _: all(path.exists() for path in paths))
         self._nodes.send_signal(signal.SIGSTOP, names)
-        for directory in map(self._nodes.get_data_directory, names):
+        for directory in paths:
             shutil.rmtree(directory.with_suffix(".old"), ignore_errors=True)
             await asyncio.to_thread(shutil.copytree, directory, directory.with_suffix(".old"))
         self._nodes.send_signal(signal.SIGCONT, names)
