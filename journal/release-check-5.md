@@ -40,3 +40,39 @@ Each test in `tests/independent/` that tampers with a history expects its violat
 |---|---|---|
 | Every mean that a home sends is the final one. | The first refuted sample failed it: the mean with the cheaters had been sent before the seal. The API says that one may be replaced until finality. | The client asks again after finality, and that mean must be exact. **An earlier one is no longer compared.** |
 | A validator's replays are estimated from the record. | No record has the replay of a key that never reveals. With shards as large as a batch, validators exceeded the estimate, with at most 68 evaluations for replays where the manual allows 150. | The logged replays count too, up to the same cap as before. **That is looser in such rounds;** the limit on everything else is unchanged. |
+
+Six more changes were made once to a real history with jobs and a restore, and each failed its rule: no fallback after the restore, another job under the same digest, a job that starts from the previous
+model, a lost round that is served again, a falling status version, and held-out text of an earlier job.
+
+## Finds
+
+| Find | Outcome |
+|---|---|
+| `pool start-job` and `add-data` waited for the held-out upload to every coordinator. With one on a link of 500 kB/s, the command was still running after 4 minutes, and no round could open. | Fixed in 51687965: after a majority, the others get 3 s. The case has a test with a hanging upload; the later runs drew no slow downlink with a job. |
+| [One site's slow uplinks look like congestion](bugs/slow-site-looks-congested.md), so six late reveals counted. | Open. |
+| [A reveal was lost at two silent nodes](bugs/two-silent-nodes-lose-a-reveal.md), although it began 3 s before send-by. | Open. |
+
+## Runs
+
+Each pool had five virtual hosts in three sites with TLS, three coordinators, ten storage processes, 13 validators of which two cheat, and 70 to 170 commits per round.
+Three pools ran at once, on four cores each. Test suites shared those cores, at load averages of 70 and more, so no time here is a benchmark. The corpus is 10 MB of C headers.
+
+| Product | Seed | Episodes | Final rounds | Requests | Violations |
+|---|---|---|---|---|---|
+| 78abe8a3 | 211 | `drops:fallback`, `lost-site:job`, `empty-disk:fallback`, `total-loss:job` | 19 | 54,303 | none |
+| 78abe8a3 | 212 | `lost-site:fallback`, `slow-link:job`, `old-disk:fallback`, `empty-disk:job` | 20 | 55,126 | 1 pending copy |
+| 78abe8a3 | 213 | `slow-link:fallback`, `old-disk:job`, `total-loss:fallback`, `drops:job` | 18 | 50,636 | 1 pending copy, 2 counts |
+| 0f3cb693 | 321 | `slow-link:job`, `total-loss:fallback`, `lost-site:fallback`, `old-disk:job` | 17 | 47,895 | 2 of the slow site, the lost reveal |
+| 0f3cb693 | 322 | `total-loss:job`, `empty-disk:fallback`, `drops:job`, `slow-link:fallback` | 17 | 48,894 | 4 of the slow site, 1 pending copy, 1 count |
+| 0f3cb693 | 324 | Four were planned. The schedule failed in the second: it copied a disk before the restarted node had created it. | | | not checked |
+
+No run lost an acknowledged commit, reveal, reward, address, job or settlement outside the rounds that a restore skipped. Every model was recomputed, `verify` passed from round 1, and no vetted cheater had weight or vested pay.
+Each `fallback` episode fell back, though some for an earlier cause than their own cheaters.
+
+Two rules of the checker are stricter than the manual, and stay so:
+
+- **A pending copy** passed the shard test, as a [statistical test](../docs/scoring.md#measured-results) allows. It had no weight, and nothing vested. These shards have only 16 sequences.
+- **A count** exceeded the checker's cap of 24 replays, each at the cost of one shard. In the round that was examined, two validators had 81 and 86 evaluations for replays, where the manual allows 150, and 35 for scoring.
+
+The first runs of the schedule, on seeds 101 to 203, found the slow upload and the two wrong checks. Most were stopped early, because their client was starved: the vetted cheaters reserved after the cutoff, and no sample had one.
+The schedule therefore has shorter shards, a later cutoff, and a third of the noise keys of the other schedules.

@@ -29,8 +29,10 @@ async def submit_through_library(home, observer, submitter, identity, update):
     labels = await submitter.wait_for_upload_start(identity)
     await commit_close
     labels["homes"] = [node.name for node in home.list_nodes()]
+    upload = home.create_upload(messages.reveal, data)
+    labels["trace"] = upload.trace
     try:
-        await home.run_upload(home.create_upload(messages.reveal, data))
+        await home.run_upload(upload)
         code = None
     except RefusedError as error:
         code = error.code

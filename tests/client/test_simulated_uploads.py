@@ -68,3 +68,11 @@ def check_random_log_cut(seed):
 @pytest.mark.parametrize("seed", range(20))
 def test_random_loss_of_the_log_makes_no_upload_late(seed):
     check_random_log_cut(seed)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-silent-nodes-lose-a-reveal")
+def test_upload_that_would_end_by_send_by_survives_two_silent_nodes_of_five():
+    parameters = fit_parameters(4, commit_window_ms=5000, reveal_window_ms=20_000)
+    faults = [Fault("drop", name, 25_000 - 5620, 10**9) for name in list_node_names(5)[1::3]]
+    simulation = WindowSimulation(parameters, 5, faults, [(3000, 6798)] * 60, 66, 1200)
+    assert count_receipts(simulation.run_until_seal().reveals.values()) == 60
