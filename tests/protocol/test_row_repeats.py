@@ -67,7 +67,7 @@ def test_repetition_that_follows_the_preparation_of_finality_changes_the_record(
 
     def prepare_and_apply(machine, batch):
         if machine.committees and machine.committees.is_scored:
-            settlement = machine._finality_cache.settle_workers(machine._pool, machine._round)
+            settlement = machine._finality_cache.settle_workers(machine.pool, machine._round)
             prepared_flags.append(settlement.body.updates[0].has_false_row)
         return apply_batch(machine, batch)
 

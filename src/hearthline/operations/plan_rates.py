@@ -26,8 +26,6 @@ CPU_S_PER_TOKEN_AND_PARAMETER = 3e-11
 # hearthline bench with 2,000 x 2.2 MB and 1,000 x 40 MB, in two sites 80 ms apart
 BUSIEST_NODE_FACTOR = 1.25  # the load of the busiest storage node, relative to the mean
 NETWORK_CPU_FACTOR = 1.9  # the CPU time of storage nodes there, relative to loopback
-FINALIZATION_S = 2.6  # of dependent steps after the reveal deadline
-FINALIZED_WORKERS_PER_S = 6000  # their reports, sums and results lengthen those steps
 MODEL_PROCESS_MEMORY = 650_000_000
 VALIDATOR_MEMORY_PER_UPDATE_BYTE = 70  # beyond its buffers
 STORAGE_PROCESS_MEMORY = 130_000_000
@@ -39,3 +37,7 @@ COORDINATOR_IDLE_CORES = 0.35
 COORDINATOR_CPU_S_PER_REVEAL = 0.00035
 COORDINATOR_BYTES_PER_REVEAL = 32_000  # those of a whole round, so an upper bound
 COORDINATOR_DISK_BYTES_PER_UPDATE = 2200  # in coordinator.db, after a run with --work-directory
+
+# hearthline bench with 4,850 to 100,000 workers, in three sites 80 ms apart (journal/scale-runs.md)
+FINALIZATION_S = 4.8  # of dependent steps after the reveal deadline
+FINALIZED_WORKERS_PER_S = 10_000  # their reports, sums and results lengthen those steps
