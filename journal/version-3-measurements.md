@@ -73,3 +73,23 @@ neighbor was better. Adam at 960 rounds had three rates at batch 8, which affect
 have 12.4% of the weight. At least 99.9% of honest updates were paid in every run.
 
 Not repeated: the stand-in, pythia-14m, default shards, in-round audits and the runs of 200 rounds. The plot therefore remains that of 0.2.0.
+
+## Other figures that the manual of 0.4.0 showed
+
+| Release 0.2.0 | Result |
+|---|---|
+| `late-reveals.toml` under 2,600 uploads, with and without TLS | None of 420 late uploads per run was accepted. Of 420 honest reveals, up to 15 near the deadline were refused. |
+| `commit-flood.toml` under 10 cores | All 48 workers kept their slots and their pay. Finality took 1.05 times as long, and validators 0.84 times the CPU. 15 of 16 newcomers got a slot. |
+| `benchmarks.soak`, 300 rounds | All verified. The coordinator grew from 72 to 80 MiB. An empty replacement served after 5.7 s. |
+
+In release 0.3.0, `benchmarks.large_model` ran one round of a 1.3B model on 8 cores, with random weights, 64-token sequences and 41 MB updates. The standard worker was paid, and the round verified.
+
+| Role | Peak memory | Disk |
+|---|---|---|
+| `init`, which took 23 minutes on busy cores | 15.7 GiB | |
+| Worker | 8.1 GiB | 2.6 GiB |
+| Validator, without an audit | 8.1 GiB | 2.6 GiB |
+| Coordinator | 61 MiB | 8 MiB |
+| Storage node | 85 MiB | 757 MiB |
+
+Commit 3cde498f has the plot of 0.2.0's learning, with the stand-in and pythia-14m.
