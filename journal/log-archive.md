@@ -64,7 +64,7 @@ have skipped as much. This deleted `usage-limits.json`, restore points, the rewr
 
 Seconds from the reveal deadline to finality, in rounds 2 to 6 of three alternating runs with the tiny model, 11 updates, 4 validators and 3 coordinators, on five
 cores of a shared machine. Its load moved all three between about 0.3 and 0.8 s, so the comparison resolves no difference below that. A run with 40 workers was
-discarded: five cores trained only half of them in time. [With 2,000 scripted workers](../docs/performance.md#log-archive), the difference is within the noise too; 4,000 with TLS saturated the load generators on three cores.
+discarded: five cores trained only half of them in time. With 2,000 scripted workers (below), the difference is within the noise too; 4,000 with TLS saturated the load generators on three cores.
 
 | | Mean | Median | Worst | Round 1, which is cold |
 |---|---|---|---|---|
@@ -103,3 +103,22 @@ The test failed in one of two runs without the skip of the open round's batches,
 | `--keep-held-out` | you have neither restored the pool nor raised `gradient_batch_count` | In every segment, those of the lost rounds. |
 | `--no-later-data` | and you have added no data | The same, but none in later segments, which need no `--never-added`. |
 | `--keep-payout-addresses` | the pool stopped right after it, and no disk is rolled back | The same. Nothing is revoked or paused. |
+
+### With 2,000 workers
+
+A round adds 440-530 bytes per worker: 0.88-0.94 MB with 2,000 workers and 40 validators, and 17 kB with 12 workers. After 1,000 rounds of 2,000 workers, each of the
+`replica_count` hosts and the bucket therefore hold about 1 GB (extrapolated), besides the private files and settlements. Only the latest state is kept: 0.8 MB.
+
+No upload falls between a deadline and finality, unless a command waits for it. Seconds after the deadline, in three alternating runs of two rounds on three cores:
+
+| | Final: mean, range | Last worker has its result: mean, range |
+|---|---|---|
+| With the archive | 0.60, 0.45-0.72 | 2.03, 1.67-2.41 |
+| `--no-log-archive` | 0.73, 0.58-0.95 | 2.07, 1.87-2.40 |
+
+```sh
+python -m benchmarks.coordinator_load run --output report.json --no-tls --coordinators 3 --storage-nodes 9 --validators 40 --workers 2000 \
+    --processes 1 --commit-window-s 20 --reveal-window-s 20 --crash-coordinators 0
+```
+
+In `benchmarks.total_loss --first-seed 7000 --seed-count 50`, 150 restores kept everything that was acknowledged, and reissued nothing. The oldest final round that one lost was 0.2 s old.

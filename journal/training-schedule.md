@@ -77,3 +77,20 @@ seven times and nears the adapter's limit.
 Over 200 rounds with 16 workers, the test loss fell in every 20 rounds. With 32, 2, 32 and 4 workers for
 50 rounds each, it fell until round 160, and then rose by 0.005: at the floor, 4 workers cannot improve
 on what 32 have reached. The study does not apply the plateau rule.
+
+## Repeated for release 0.5.0
+
+Commit 4f8df126, the tiny model, Debian's `perl-doc` 5.36.0, seed 707. Both grids ran whole, except the pool's optimizer at 960 rounds.
+
+| Workers | 4 | 16 | 64 | 256 |
+|---|---|---|---|---|
+| Test loss | 2.0324 | 1.9523 | 1.9233 | 1.9112 |
+| Against Adam; the pool's optimizer | 4.2; 2.7 | 10.7; 6.4 | 15.0; 9.1 | 17.6; 10.7 |
+
+| One process, rounds | 60 | 120 | 240 | 480 | 960 |
+|---|---|---|---|---|---|
+| Adam | 2.1006 | 2.0365 | 1.9779 | 1.9177 | 1.8696 |
+| The pool's optimizer | 2.0599 | 1.9932 | 1.9328 | 1.8814 | |
+
+All losses are about 0.035 above [those of 0.3.0](version-3-measurements.md#learning), the baselines' too, so the test set probably differs. Adam was always best at the grid's
+smallest batch, 4, so a smaller one may lower the speed-ups. At least 99.9% of honest updates were paid. Attackers, default shards and larger models were not repeated.
