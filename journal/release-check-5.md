@@ -48,7 +48,7 @@ model, a lost round that is served again, a falling status version, and held-out
 
 | Find | Outcome |
 |---|---|
-| `pool start-job` and `add-data` waited for the held-out upload to every coordinator. With one on a link of 500 kB/s, the command was still running after 4 minutes, and no round could open. | Fixed in 51687965: after a majority, the others get 3 s. The case has a test with a hanging upload; the later runs drew no slow downlink with a job. |
+| `pool start-job` and `add-data` waited for the held-out upload to every coordinator. With one on a link of 500 kB/s, the command was still running after 4 minutes, and no round could open. | Fixed in 51687965: after a majority, the others get 3 s. With seed 432, the command finished although a coordinator received only 20 kB/s. |
 | [One site's slow uplinks look like congestion](bugs/slow-site-looks-congested.md), so six late reveals counted. | Open. |
 | [A reveal was lost at two silent nodes](bugs/two-silent-nodes-lose-a-reveal.md), although it began 3 s before send-by. | Open. |
 
@@ -65,8 +65,11 @@ Three pools ran at once, on four cores each. Test suites shared those cores, at 
 | 0f3cb693 | 321 | `slow-link:job`, `total-loss:fallback`, `lost-site:fallback`, `old-disk:job` | 17 | 47,895 | 2 of the slow site, the lost reveal |
 | 0f3cb693 | 322 | `total-loss:job`, `empty-disk:fallback`, `drops:job`, `slow-link:fallback` | 17 | 48,894 | 4 of the slow site, 1 pending copy, 1 count |
 | 0f3cb693 | 324 | Four were planned. The schedule failed in the second: it copied a disk before the restarted node had created it. | | | not checked |
+| f3ff7d3b | 324 | `empty-disk:job`, `old-disk:fallback`, with the schedule fixed | 10 | 28,464 | 1 pending copy |
+| f3ff7d3b | 431 | `lost-site:job`, `total-loss:fallback` | 10 | 27,008 | none |
+| f3ff7d3b | 432 | `drops:fallback`, `slow-link:job` | 11 | 31,342 | 1 pending copy |
 
-No run lost an acknowledged commit, reveal, reward, address, job or settlement outside the rounds that a restore skipped. Every model was recomputed, `verify` passed from round 1, and no vetted cheater had weight or vested pay.
+No checked run lost an acknowledged commit, reveal, reward, address, job or settlement outside the rounds that a restore skipped. Every model was recomputed, `verify` passed from round 1, and no vetted cheater had weight or vested pay.
 Each `fallback` episode fell back, though some for an earlier cause than their own cheaters.
 
 Two rules of the checker are stricter than the manual, and stay so:
