@@ -68,6 +68,7 @@ Three pools ran at once, on four cores each. Test suites shared those cores, at 
 | f3ff7d3b | 324 | `empty-disk:job`, `old-disk:fallback`, with the schedule fixed | 10 | 28,464 | 1 pending copy |
 | f3ff7d3b | 431 | `lost-site:job`, `total-loss:fallback` | 10 | 27,008 | none |
 | f3ff7d3b | 432 | `drops:fallback`, `slow-link:job` | 11 | 31,342 | 1 pending copy |
+| 524fdbba | 541-543 | The other six episodes ended, but the pools were stopped for lack of time before their last audits. | | | not checked |
 
 No checked run lost an acknowledged commit, reveal, reward, address, job or settlement outside the rounds that a restore skipped. Every model was recomputed, `verify` passed from round 1, and no vetted cheater had weight or vested pay.
 Each `fallback` episode fell back, though some for an earlier cause than their own cheaters.
