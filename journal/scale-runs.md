@@ -122,3 +122,38 @@ At the peak, the tunnels took as much CPU time as the storage nodes (12 and 15 o
 ## The release's design
 
 **Question.** What do the three large scenarios take as they are specified, with all their rounds and through `verify`? The full `real-size` has never run.
+
+`storm` and `real-size` ran side by side at 3c1dfa3f, on 105 machines each. `many-workers` followed on the storm's machines, with the [earlier posting of pay](after-the-last-vote.md), which the other two lack.
+The storm had the default commit window of 480 s. **All three miss their goals.** [performance.md](../docs/performance.md#rounds-under-peak-load) has the results.
+
+| Ends at, s | Seal | Scores | Mean | The final entry | Half of the workers | 99% |
+|---|---|---|---|---|---|---|
+| Storm, round 1 | 4.9 | 5.6 | 6.3 | 8.2 | 9.0 | 10.5 |
+| Round 2, with the crash | 5.3 | 6.2 | 6.2 | 8.3 | 9.4 | 12.3 |
+| Round 3 | 6.1 | 7.1 | 7.9 | 10.0 | 11.2 | 13.3 |
+| Real size, round 1 | 20.6 | 21.9 | 29.6 | 33.8 | 35.9 | 53.2 |
+| Round 2, with the crash | 20.7 | 22.5 | 32.0 | 36.3 | 38.9 | 48.6 |
+| Many workers, with the crash | 18.9 | 20.6 | 22.8 | 24.6 | 26.2 | 31.0 |
+
+**The storm.** The crash costs little, and the worst round had none. I had expected about 7 s from the quarter's 6.1. But the seal and the last percent wait for the slowest
+machines, and 99 have a worse one than 24: it was 97-99% busy while the mean one was at 70%. The tunnels and the host's processes took more CPU time than the storage nodes.
+The slowest reveals waited up to 6 s in one node's queue. [Handing those off](lagging-storage-nodes.md) helped with two busy nodes and hurt with one, so it was reverted.
+Round 3 also showed that [the rate's decay relaxes screening](bugs/rate-decay-relaxes-screening.md).
+
+**The real size** finishes and verifies, but it is overloaded from about 12 s before the deadline. The mean machine levels off at 120-150 MB/s with three quarters of its cores busy, a third of that in the tunnels.
+Of 3,850 valid reveals, 404 and 538 were refused; only five had gone to the failed host. In round 2, 204 honest updates were not merged because their keys had been refused in round 1.
+A pool in this state grants no allowance, because its links are above an eighth of their rate. The last workers' 95 and 155 s were on one machine each; I did not trace them.
+
+**Many workers took twice as long as in the run before.** The difference is in the seal, 18.9 s against 8.0, and so before the changed posting of pay. The coordinators' loops were over 90% busy in both,
+and the slowest reveals waited 16 s for the log instead of 6. This run had other machines, and merged 79,954 honest updates instead of 65,032; I cannot say which mattered.
+From the final entry to the first result took 0.9 s, against about 3 s to the median one before and 1.6 s now.
+
+**`plan`** was refitted to the quarter, the storm and the first of these runs, so only the second was a test, and it failed. It predicts 6.9, 7.8 and 14.8 s for the first client of the three scenarios,
+which took 8.6-10.7, 34-37 and 25.5 s. It refuses the real size on these machines, and asks for 210 storage nodes.
+
+## What stands in the way
+
+1. **The slowest machine sets the storm's seal.** Placement gives each node an equal share, whatever its speed.
+2. **From the seal to half of the workers takes 4-5 s,** of which the step vote has 2 ([roofline](after-the-seal.md)). So 6 s needs a seal within one second.
+3. **100,000 workers** saturate each coordinator's single loop. Front-end processes are not built.
+4. **40 MB updates** need about twice the bytes per second that these machines carry. TLS runs on a storage node's loop.

@@ -157,7 +157,7 @@ def test_plan_states_the_bound_on_false_weight_and_its_cost():
 
 
 def test_plan_states_its_measured_error():
-    assert "1.6 times as long" in " ".join(invoke_command("plan").stdout.split())
+    assert "1.7 times as long" in " ".join(invoke_command("plan").stdout.split())
 
 
 @pytest.mark.parametrize(("validator_count", "options"), [(3, []), (20, ["--set=max_workers=200"])])

@@ -193,7 +193,7 @@ def _print_details(plan: "Plan", parameters: "Parameters", expected_worker_count
                 f"deadline; {rounds_per_day:,.0f} per day"
             ),
             "Accuracy": (
-                "in large runs, the first client waited up to 1.6 times as long as this predicts, "
+                "in large runs, the first client waited up to 1.7 times as long as this predicts, "
                 "and 5 times on too few machines; loads were off by up to a factor of 4"
             ),
             "Capacity": (
