@@ -69,6 +69,14 @@ Three pools ran at once, on four cores each. Test suites shared those cores, at 
 | f3ff7d3b | 431 | `lost-site:job`, `total-loss:fallback` | 10 | 27,008 | none |
 | f3ff7d3b | 432 | `drops:fallback`, `slow-link:job` | 11 | 31,342 | 1 pending copy |
 | 524fdbba | 541-543 | The other six episodes ended, but the pools were stopped for lack of time before their last audits. | | | not checked |
+| 7b2a7bb8 | 541 | `lost-site:fallback`, `total-loss:job` | 13 | 32,028 | 1 pending copy |
+| 7b2a7bb8 | 542 | `empty-disk:fallback`, `drops:job` | 13 | 32,552 | none |
+| 7b2a7bb8 | 543 | `slow-link:fallback`, `old-disk:job` | 13 | 33,118 | none |
+| 7b2a7bb8 | 651 | `empty-disk:job`, `old-disk:fallback` | 11 | 30,588 | none |
+| 7b2a7bb8 | 652 | `lost-site:job`, `total-loss:fallback` | 11 | 29,587 | 1 pending copy |
+| 7b2a7bb8 | 653 | `drops:fallback`, `slow-link:job` | 10 | 28,679 | none |
+
+7b2a7bb8 has the release's source. Its seeds drew a slow downlink, and not the slow site of the open bug.
 
 No checked run lost an acknowledged commit, reveal, reward, address, job or settlement outside the rounds that a restore skipped. Every model was recomputed, `verify` passed from round 1, and no vetted cheater had weight or vested pay.
 Each `fallback` episode fell back, though some for an earlier cause than their own cheaters.
