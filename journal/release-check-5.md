@@ -39,7 +39,7 @@ Each test in `tests/independent/` that tampers with a history expects its violat
 | Check | Why | Replacement |
 |---|---|---|
 | Every mean that a home sends is the final one. | The first refuted sample failed it: the mean with the cheaters had been sent before the seal. The API says that one may be replaced until finality. | The client asks again after finality, and that mean must be exact. **An earlier one is no longer compared.** |
-| A validator's replays are estimated from the record. | No record has the replay of a key that never reveals. With shards as large as a batch, validators exceeded the estimate, with at most 68 evaluations for replays where the manual allows 150. | The logged replays count too, up to the same cap as before. **That is looser in such rounds;** the limit on everything else is unchanged. |
+| A validator's replays are estimated from the record. | No record has the replay of a key that never reveals. With shards as large as a batch, validators exceeded the estimate, with at most 68 evaluations for replays where the manual allows 150. | The logged replays count too, up to the same cap as before. **That is looser in such rounds;** each validator is also credited its share of the announced replays, and whole shards for those of the round itself. |
 
 Six more changes were made once to a real history with jobs and a restore, and each failed its rule: no fallback after the restore, another job under the same digest, a job that starts from the previous
 model, a lost round that is served again, a falling status version, and held-out text of an earlier job.
