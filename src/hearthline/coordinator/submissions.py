@@ -148,8 +148,8 @@ class SubmissionHandler:
 
     async def read_account(self, key: str) -> Account:
         """Return the current account of `key`."""
-        await self._reader.wait_for_barrier()
         while True:  # until the state machine and the database describe the same final round
+            await self._reader.wait_for_barrier()  # the database lacks an unconfirmed round
             pool = self._replica.machine.pool
             number, deferred = pool.final_round_number, self._get_deferred_amount(key)
             is_vetted = pool.established.get_standing(key).is_vetted
