@@ -109,6 +109,13 @@ def test_added_data_keeps_the_sides_of_an_earlier_job(nodes, model_path, tmp_pat
     ]
 
 
+def test_round_reward_above_total_budget_starts_no_job(nodes, model_path, tmp_path):
+    options = ("--set=total_budget=70", "--set=round_reward=71")
+    with pytest.raises(HearthlineError, match="exceeds total_budget"):
+        start_job(nodes.pool, model_path, tmp_path / "first.jsonl", *options)
+    assert len(list_jobs(nodes.pool)) == 1
+
+
 def test_pool_without_held_out_data_needs_new_data_or_reuse(nodes, model_path, tmp_path):
     pool, data_path = nodes.pool, tmp_path / "first.jsonl"
     use_batches(pool, get_status(pool).remaining_round_count)

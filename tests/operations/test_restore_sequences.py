@@ -499,6 +499,8 @@ async def test_refused_assignment_leaves_the_pool_at_its_version(start_operator)
     async with start_operator(version=3) as operator:
         with pytest.raises(HearthlineError, match="has not opened"):
             await operator.run_operation(upgrade_pool, ["last_waived_round=999"])
+        with pytest.raises(HearthlineError, match="exceeds total_budget"):
+            await operator.run_operation(upgrade_pool, ["round_reward=71", "total_budget=70"])
         assert (await operator.client.get_status()).protocol_version == 3
 
 

@@ -11,13 +11,13 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.coordinator.addresses import compile_address_pattern
 from hearthline.model.corpus.options import DataReport
 from hearthline.model.corpus.other_jobs import REUSE_HINT, OtherJobs
 from hearthline.operations.add_data import list_private_batch_counts, upload_segment
 from hearthline.operations.administration import (
     Change,
     Forecast,
+    check_new_parameters,
     fetch_forecast,
     list_parameter_changes,
 )
@@ -107,7 +107,7 @@ def start_job(
     with files.acquire_lock(pool.path / layout.DATA_LOCK_FILE), _end_wait_after_errors(pool):
         view = _run_connected(pool, _fetch_view)
         parameters = override_parameters(view.parameters, assignments)
-        compile_address_pattern(parameters.payout_address_pattern)
+        check_new_parameters(view.parameters, parameters)
         for progress in view.jobs:
             segments.read_segment_records(pool.path, progress.data)  # raises if one is missing
             segments.mark_segments_logged(pool.path, progress.data)
@@ -320,6 +320,7 @@ async def _log_job(pool: PoolDirectory, record: JobRecord, connection: PoolClien
     async with files.lock_file(pool.path / layout.CONFIG_LOCK_FILE):
         previous = await connection.coordinator.get_parameters()
         parameters = override_parameters(previous, record.assignments)
+        check_new_parameters(previous, parameters)
         await connection.append_entry(StartJob(job, parameters, previous, counts))
         write_parameters(pool.config_path, record.assignments)
     return list_parameter_changes(previous, parameters)

@@ -14,7 +14,12 @@ from hearthline.model.calibration import calibrate_pool
 from hearthline.model.network import Network
 from hearthline.model.presets import ModelOptions
 from hearthline.operations.add_data import publish_row_trees
-from hearthline.operations.administration import Change, apply_assignments, list_parameter_changes
+from hearthline.operations.administration import (
+    Change,
+    apply_assignments,
+    check_new_parameters,
+    list_parameter_changes,
+)
 from hearthline.operations.connection import PoolClients, archive_directory
 from hearthline.operations.init import (
     FORECAST_ROUND_COUNT,
@@ -125,8 +130,9 @@ async def _skip_rolled_back_batches(
 
 def _check_assignments(previous: Parameters, status: Status, assignments: Sequence[str]) -> None:
     """Refuse bad `assignments` before the upgrade, which cannot be undone, is logged."""
-    number = override_parameters(previous, assignments).last_waived_round
-    if number > _get_last_opened_round(status):
+    parameters = override_parameters(previous, assignments)
+    check_new_parameters(previous, parameters)
+    if (number := parameters.last_waived_round) > _get_last_opened_round(status):
         raise RefusedError(ErrorCode.WRONG_ROUND, f"last_waived_round ({number}) has not opened")
 
 
