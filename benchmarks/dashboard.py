@@ -18,9 +18,8 @@ import msgspec
 from playwright.async_api import async_playwright
 
 from devtools.simulation.pool import SimulatedPool, start_hostile_round
-from hearthline.coordinator.changes import Changes, write_changes
+from hearthline.coordinator.changes import Changes, read_checkpoint, write_changes, write_checkpoint
 from hearthline.coordinator.database import DATABASE_FILE_NAME
-from hearthline.coordinator.formats import Checkpoint
 from hearthline.coordinator.round_tables import ArchivedRound
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import decode_state
@@ -41,11 +40,6 @@ def simulate_last_round(options):
     shares = {"colluding_share": 0.15, "paused_share": 0.05}
     start_hostile_round(pool, "lie_always", worker_count=options.workers, **shares)
     return pool.run_until_final()
-
-
-def read_checkpoint(connection):
-    (data,) = connection.execute("SELECT checkpoint FROM pool").fetchone()
-    return data and msgspec.msgpack.decode(data, type=Checkpoint)
 
 
 def has_final_round(path):
@@ -83,7 +77,7 @@ def write_history(path, record, history_key_count):
         checkpoint = msgspec.structs.replace(
             checkpoint, final_round_number=number, machine_state=msgspec.msgpack.encode(state)
         )
-        connection.execute("UPDATE pool SET checkpoint = ?", (msgspec.msgpack.encode(checkpoint),))
+        write_checkpoint(connection, checkpoint)
 
 
 async def time_pages(url, record, screenshot_directory):

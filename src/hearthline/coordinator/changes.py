@@ -2,7 +2,7 @@
 
 from collections.abc import Callable
 from dataclasses import dataclass, field
-from sqlite3 import Connection
+from sqlite3 import SQLITE_LIMIT_LENGTH, Connection
 
 import msgspec
 
@@ -14,13 +14,15 @@ from hearthline.coordinator.ledger_tables import (
     insert_write_off,
 )
 from hearthline.coordinator.replication.log import LogPosition, LogRecord
-from hearthline.coordinator.round_tables import ArchivedRound, insert_round
+from hearthline.coordinator.round_tables import ArchivedRound, insert_document, insert_round
 from hearthline.coordinator.schema import finish_migration
 from hearthline.protocol.ledger.settlements import RecordedSettlement
 
 LedgerChange = (
     ArchivedRound | AddressChange | RecordedSettlement | WriteOff | Callable[[Connection], None]
 )
+_CHECKPOINT_DOCUMENT = "checkpoint"  # the bytes that exceed the column `pool.checkpoint`
+_POOL_ROW_OVERHEAD = 128  # SQLite's length limit applies to the whole row
 
 
 @dataclass
@@ -49,8 +51,7 @@ def write_changes(connection: Connection, changes: Changes) -> None:
     checkpoint_index = 0
     if changes.checkpoint is not None:
         checkpoint_index = changes.checkpoint.position.index
-        encoded = msgspec.msgpack.encode(changes.checkpoint)
-        connection.execute("UPDATE pool SET checkpoint = ?", (encoded,))
+        write_checkpoint(connection, changes.checkpoint)
         connection.execute("DELETE FROM records WHERE log_index <= ?", (checkpoint_index,))
     connection.executemany(
         "INSERT OR IGNORE INTO records VALUES (?, ?, ?)",
@@ -75,6 +76,25 @@ def write_changes(connection: Connection, changes: Changes) -> None:
             change(connection)
 
 
+def write_checkpoint(connection: Connection, checkpoint: Checkpoint) -> None:
+    """Replace the stored checkpoint. One that fits a single value stays readable by 0.5.0."""
+    encoded = memoryview(msgspec.msgpack.encode(checkpoint))
+    max_size = connection.getlimit(SQLITE_LIMIT_LENGTH) - _POOL_ROW_OVERHEAD
+    connection.execute("UPDATE pool SET checkpoint = ?", (encoded[:max_size],))
+    connection.execute("DELETE FROM documents WHERE name = ?", (_CHECKPOINT_DOCUMENT,))
+    insert_document(connection, _CHECKPOINT_DOCUMENT, encoded[max_size:])
+
+
+def read_checkpoint(connection: Connection) -> Checkpoint | None:
+    """Return the stored checkpoint, if there is one."""
+    (start,) = connection.execute("SELECT checkpoint FROM pool").fetchone()
+    if not start:
+        return None
+    query = "SELECT content FROM documents WHERE name = ? ORDER BY chunk_index"
+    chunks = (chunk for (chunk,) in connection.execute(query, (_CHECKPOINT_DOCUMENT,)))
+    return msgspec.msgpack.decode(b"".join((start, *chunks)), type=Checkpoint)
+
+
 def read_snapshot(connection: Connection, after_index: int = 0) -> Snapshot:
     """Return the checkpoint, the log records after it and every payout address.
 
@@ -83,11 +103,11 @@ def read_snapshot(connection: Connection, after_index: int = 0) -> Snapshot:
     (first_index,) = connection.execute("SELECT min(log_index) FROM records").fetchone()
     checkpoint = None
     if not (after_index and first_index and first_index <= after_index + 1):
-        (checkpoint,) = connection.execute("SELECT checkpoint FROM pool").fetchone()
+        checkpoint = read_checkpoint(connection)
     query = "SELECT log_index, digest, data FROM records WHERE log_index > ? ORDER BY log_index"
     records = connection.execute(query, (after_index,))
     return Snapshot(
-        msgspec.msgpack.decode(checkpoint, type=Checkpoint) if checkpoint else None,
+        checkpoint,
         [LogRecord(LogPosition(index, digest), data) for index, digest, data in records],
         [AddressChange(*row) for row in connection.execute("SELECT * FROM address_changes")],
         count_settlements(connection),

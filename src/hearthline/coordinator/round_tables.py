@@ -117,7 +117,7 @@ def insert_round(connection: Connection, final_round: ArchivedRound) -> bool:
     return True
 
 
-def insert_document(connection: Connection, name: str, content: bytes) -> None:
+def insert_document(connection: Connection, name: str, content: bytes | memoryview) -> None:
     """Store `content` under `name`."""
     starts = range(0, len(content), CHUNK_SIZE)
     connection.executemany(
