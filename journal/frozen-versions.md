@@ -52,3 +52,15 @@ states were equal bit for bit, because an old job keeps `skips_redundant_positio
 - "A view's header still has its digest." `job_number` changes the encoding. A worker that restarts after an upgrade now checks the signature of its last round on
   the stored bytes, and publications omit old headers.
 - "The tests run the released rules." The default of `ScoringConfig` was revision 1, while `init` wrote 2, so most simulated tests had run rules that no new pool had.
+
+## Version 5 shares the live structs
+
+Version 6 changes amounts, a few thresholds and the deadlines, but almost no layout. A second frozen copy would have repeated about 5,000 lines for that, so
+`compat/v5/` holds only the functions whose results differ. Version 5's records decode into the live structs, and the verifier selects the old function by the record's version.
+The price is a rule for live code: a struct inside a signature keeps its encoding, and a new field of a record has a default.
+
+The log tail of 0.5.0 is applied by the live operator rules, with the two version numbers swapped, and `compat/v5/state.py` has a case for each entry that differs.
+Release 0.5.0 wrote `operator-entries-0.5.0` to hold that in place: 120 random sequences of 40 batches, a third of them from a checkpoint of version 4, with the states that it reached
+and the validators of the round that a resume opened (84 of 120).
+
+A restore of a version 5 backup cannot replay the open round. It counts one round's batches as used in every segment, because the round can have taken them all from any one.

@@ -16,7 +16,7 @@ RETRYABLE_STATUSES = (NO_RESPONSE, 408, 429, 503, 507)
 RETRY_DELAY_S = 0.2
 HEDGE_DELAY_S = 0.7
 MAX_TIMEOUT_S = 40
-PROTOCOL_HEADERS = {"Hearthline-Protocol": "5"}
+PROTOCOL_HEADERS = {"Hearthline-Protocol": "6"}
 
 
 def create_session():

@@ -133,7 +133,7 @@ def test_waiver_after_an_upgrade_vests_no_later_round_and_finally_everything():
     assert not ledger.pending_amount
 
 
-@pytest.fixture(params=[2, 3, 4])
+@pytest.fixture(params=[2, 3, 4, 5])
 def replica(request, tmp_path):
     """A replica at the last checkpoint of an earlier release, whose pool is not paused."""
     history = read_history(request.param, "collusion")

@@ -4,8 +4,11 @@ import msgspec
 import pytest
 
 from devtools.pay_study import HONEST_WORK
+from devtools.recorded_logs import read_fixture
 from devtools.simulation import world
 from hearthline.compat import views
+from hearthline.operations.record_checks import StoredRecord
+from tests.compat.test_v4_records import LogDigests
 from tests.support.stored_histories import (
     HISTORIES,
     continue_history,
@@ -23,6 +26,13 @@ def test_stored_rounds_cover_the_rare_paths():
         assert any(getattr(record.header, field) for record in records), field
     assert {record.header.job_number for record in records} == {1, 2}
     assert any(result.slashed for record in records for result in record.body.validators)
+
+
+@pytest.mark.parametrize("name", [name for version, name in HISTORIES if version == 5])
+def test_stored_rounds_are_those_of_the_recorded_logs(name):
+    digests = read_fixture(f"logs-5/{name}", LogDigests).digests
+    records = map(StoredRecord, read_history(5, name).records)
+    assert [record.header_digest for record in records] == [item[0] for item in digests]
 
 
 @pytest.mark.parametrize("name", ["collusion", "ledger"])

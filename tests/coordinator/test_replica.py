@@ -65,8 +65,8 @@ async def test_replica_with_another_header_halts_before_it_serves_or_stores_it(r
 
 
 def test_record_of_another_protocol_version_halts_the_replica(replica):
-    with pytest.raises(HearthlineError, match="protocol_version is 6, expected 5"):
-        append_batch(replica, protocol_version=6)
+    with pytest.raises(HearthlineError, match="protocol_version is 7, expected 6"):
+        append_batch(replica, protocol_version=7)
 
 
 @pytest.mark.parametrize("is_copied", [False, True])

@@ -19,7 +19,6 @@ from hearthline.pool.settlement_files import get_settlement_path
 from hearthline.protocol.crypto import sign_message
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import build_settlement, summarize_settlement
-from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.worker.connection import check_statement
 from tests.support.fixtures import extract_fixture
 from tests.support.jobs import create_other_model, write_chats
@@ -91,7 +90,7 @@ def test_upgraded_history_keeps_its_accounts_settlements_and_rounds(tmp_path):
         start_servers(nodes)
         check_accounts(pool, tmp_path / "pool.json")
         results = upgrade_and_train(nodes)
-        assert [result["protocol_version"] for result in results[:8]] == [1] * 7 + [5]
+        assert [result["protocol_version"] for result in results[:8]] == [1] * 7 + [6]
         assert all(result["is_model_checked"] for result in results)
         check_settlements(tmp_path, nodes.urls[0])
         assert read_config(pool.config_path).parameters.full_reward_worker_count == 21
@@ -180,15 +179,14 @@ UPGRADED_PARAMETERS = {
 
 def upgrade_stored_pool(pool, url, release):
     status, balances = invoke_json("status", url)["status"], invoke_json("balances", url)
-    if status["protocol_version"] < PROTOCOL_VERSION:
-        with pytest.raises(HearthlineError, match="pool upgrade"):
-            invoke_json("pool", "resume", pool.path)
+    with pytest.raises(HearthlineError, match="pool upgrade"):
+        invoke_json("pool", "resume", pool.path)
     changes = invoke_json("pool", "upgrade", pool.path, "--set=max_rounds=999")["changes"]
     names = {change["name"].rpartition(".")[2] for change in changes}
     assert names == {"max_rounds", *UPGRADED_PARAMETERS[release]}
     assert invoke_json("pool", "apply", pool.path) == []
     upgraded_status = invoke_json("status", url)["status"]
-    assert (status["protocol_version"], upgraded_status["protocol_version"]) == (int(release[2]), 5)
+    assert (status["protocol_version"], upgraded_status["protocol_version"]) == (int(release[2]), 6)
     assert status["pending_amount"] > 0
     for name in ("model", "spent_amount", "pending_amount", "remaining_round_count"):
         assert upgraded_status[name] == status[name]

@@ -302,8 +302,8 @@ def test_version_1_pool_opens_no_round_until_it_is_upgraded_and_resumed():
     apply_entry(machine, entries.SetStorageNodes(world.STORAGE_NODES))
     assert "pool upgrade" in machine.get_status().waiting_for
     assert apply_entry(machine, entries.SetPaused(False)).code is ErrorCode.UPGRADE_REQUIRED
-    upgrade = entries.UpgradeProtocol(5, genesis.configuration, spent_amount=5)
-    assert apply_entry(machine, replace(upgrade, protocol_version=6)) is not None
+    upgrade = entries.UpgradeProtocol(6, genesis.configuration, spent_amount=5)
+    assert apply_entry(machine, replace(upgrade, protocol_version=7)) is not None
     assert apply_entry(machine, upgrade) is None and machine.get_opening() is None
     apply_entry(machine, entries.SetPaused(False))
     apply_entry(machine, replace(upgrade, spent_amount=0))

@@ -31,7 +31,7 @@ SECRET = bytes(range(32))
 HOUR_MS = 3_600_000
 SPEC = world.SPEC
 COVERED_WORKER_COUNT = 8  # of whose updates a round with 4 validators awaits every replay
-VERSION_HEADERS = {"Hearthline-Protocol": "5"}
+VERSION_HEADERS = {"Hearthline-Protocol": "6"}
 # The reveal window ends when the test drains the storage nodes, not after a real-time delay.
 TEST_PARAMETERS = Parameters(
     reveal_window_ms=1,

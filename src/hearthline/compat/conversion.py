@@ -14,7 +14,6 @@ from msgspec import UNSET, inspect
 
 from hearthline.compat.v4 import batch_usage, ledger, messages, parameters, records
 from hearthline.compat.v4 import state as frozen_state
-from hearthline.protocol.machine import VERSIONS_PER_ROUND
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.scoring.decisions import Standing
@@ -24,11 +23,7 @@ T = TypeVar("T")
 # By frozen type: returns the live fields that do not follow from those of the same name. UNSET
 # selects the live default.
 _EXCEPTIONS: dict[type, Callable[[Any], dict[str, object]]] = {
-    frozen_state.PoolState: lambda state: {
-        "format_version": UNSET,
-        # Above any version that the earlier release has published between two rounds.
-        "status_version": state.next_round_number * VERSIONS_PER_ROUND + VERSIONS_PER_ROUND // 2,
-    },
+    frozen_state.PoolState: lambda _: {"format_version": UNSET},
     batch_usage.BatchUsage: lambda usage: {
         "lost_batch_count": sum(lost.batch_count for lost in usage.lost_batches)
     },

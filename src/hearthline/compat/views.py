@@ -9,6 +9,7 @@ from typing import Any, TypeVar
 
 import msgspec
 
+from hearthline.compat import v5
 from hearthline.compat.conversion import convert_value
 from hearthline.compat.v1 import views as version_1
 from hearthline.compat.v1.views import Json, get_protocol_version
@@ -21,13 +22,12 @@ from hearthline.protocol.records import (
     RoundRecord,
     UpdateResult,
 )
-from hearthline.protocol.version import PROTOCOL_VERSION
 
 T = TypeVar("T")
 
 
 class _UpdateFields(msgspec.Struct):
-    standing: str | None = None  # a result has no version, but only version 5 has this
+    standing: str | None = None  # a result has no version, but versions before 5 lack this
 
 
 def decode_record(data: Json) -> RoundRecord:
@@ -70,6 +70,6 @@ def decode_validator_result(data: Json) -> ValidatorResult:
 
 
 def _decode_view(data: Json, live_type: type[T], decode_frozen: Callable[[Json], Any]) -> T:
-    if get_protocol_version(data) >= PROTOCOL_VERSION:
+    if get_protocol_version(data) >= v5.VERSION:
         return msgspec.json.decode(data, type=live_type)
     return convert_value(decode_frozen(data), live_type)

@@ -51,7 +51,7 @@ class FrozenBatch(msgspec.Struct, frozen=True, kw_only=True):
     """A log record that an earlier release wrote. Version 1 lacks the fields with defaults."""
 
     format_version: Literal[1, 2]
-    protocol_version: Literal[1, 2, 3, 4] = 1
+    protocol_version: Literal[1, 2, 3, 4, 5] = 1
     time_ms: int
     writer: str
     origin: str | None
@@ -59,6 +59,7 @@ class FrozenBatch(msgspec.Struct, frozen=True, kw_only=True):
     header_digest: Digest | None = None
     proposals: list[Proposal[msgspec.Raw]]
     is_confirmation: bool = False
+    max_round_number: int | None = None  # from version 5 on
 
 
 class StoredOutcome(msgspec.Struct, frozen=True, omit_defaults=True):

@@ -10,6 +10,7 @@ from typing import NamedTuple, TypeVar
 import msgspec
 from msgspec import Raw
 
+from hearthline.compat import v5
 from hearthline.compat.replay import load_initial_state, load_state
 from hearthline.coordinator.archive import Archive
 from hearthline.coordinator.clock import PoolClock
@@ -38,11 +39,11 @@ from hearthline.protocol.committees.records import TreeView
 from hearthline.protocol.crypto import Signature, compute_digest, derive_signing_key, sign_message
 from hearthline.protocol.entries import Batch, Entry, PayoutAddressEntry, RecordSettlement
 from hearthline.protocol.errors import Refusal
+from hearthline.protocol.genesis import decode_genesis
 from hearthline.protocol.ledger.settlements import SettlementSummary
 from hearthline.protocol.machine import Outcome, StateMachine
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundRecord, Status
-from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.timing import LOG_CYCLE_S
 
 EntryT = TypeVar("EntryT")
@@ -96,7 +97,7 @@ class Replica:
         self.waiters = Waiters()
         self.public_waiters = Waiters(PUBLIC_WAKEUPS_PER_ITERATION)
         self.on_applied: Callable[[str, AppliedProposal], None] = lambda proposal_id, result: None
-        self._genesis_json = genesis_json
+        self._genesis_json, self._genesis = genesis_json, decode_genesis(genesis_json)
         self._secret = secret
         self._checkpoint_index = 0
         self._checkpoint_tree_view: TreeView | None = None
@@ -269,10 +270,11 @@ class Replica:
 
     def _apply_frozen_batch(self, batch: FrozenBatch) -> None:
         """Apply a record of an earlier release. A restore skips an open round, but no final one."""
-        if (replay := self.frozen_replay) is None:
+        replay, is_version_5 = self.frozen_replay, batch.protocol_version == v5.VERSION
+        if replay is None or not (is_version_5 or replay.state):
             raise LogDivergedError(
                 f"{batch.writer} logged a record of protocol version {batch.protocol_version} "
-                f"after those of version {PROTOCOL_VERSION}; upgrade every coordinator"
+                "after those of a later version; upgrade every coordinator"
             )
         is_final = batch.final_round_number > replay.pool.final_round_number
         self._check_outdated_round(may_skip=self.skips_outdated_round and not is_final)
@@ -281,7 +283,12 @@ class Replica:
         if batch.is_confirmation:
             return
         entries: list[Raw] = self._collect_entries(batch.proposals)[0]
-        effects = replay.apply_batch(batch.protocol_version, batch.time_ms, entries)
+        if is_version_5:
+            effects = replay.apply_version_5_batch(
+                self._genesis, batch.time_ms, entries, batch.max_round_number
+            )
+        else:
+            effects = replay.apply_batch(batch.protocol_version, batch.time_ms, entries)
         self.machine.pool = replay.pool
         for entry, refunds in effects:
             if isinstance(entry, PayoutAddressEntry):

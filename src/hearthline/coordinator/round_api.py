@@ -10,7 +10,7 @@ import msgspec
 from msgspec import Meta, Raw
 
 from hearthline.client.wire import MAX_PAGE_SIZE, BatchPurpose
-from hearthline.compat import views
+from hearthline.compat import v5, views
 from hearthline.coordinator import round_tables
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
@@ -32,7 +32,6 @@ from hearthline.protocol.records import (
 )
 from hearthline.protocol.scoring.absences import Absence, explain_absence
 from hearthline.protocol.scoring.explanations import explain_result
-from hearthline.protocol.version import PROTOCOL_VERSION
 
 T = TypeVar("T")
 PageSize = Annotated[int, Meta(ge=1, le=MAX_PAGE_SIZE)]
@@ -174,7 +173,7 @@ async def get_update_explanation(coordinator: Coordinator, parameters: _KeyQuery
     result = views.decode_update_result(await _get_result(coordinator, parameters, "updates"))
     metadata = await get_final_metadata(coordinator, parameters.round_number)
     header, rules = views.decode_header(metadata.header), None
-    if header.protocol_version == PROTOCOL_VERSION:  # earlier versions had other limits
+    if header.protocol_version >= v5.VERSION:  # earlier versions had other limits
         rules = msgspec.json.decode(metadata.body["challenge"], type=RoundChallenge).rules
     return explain_result(result, header, rules)
 

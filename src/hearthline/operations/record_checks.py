@@ -6,7 +6,7 @@ import msgspec
 from msgspec import Raw
 from msgspec.structs import replace
 
-from hearthline.compat import views
+from hearthline.compat import v5, views
 from hearthline.compat.conversion import convert_value
 from hearthline.compat.replay import load_initial_state
 from hearthline.compat.v1 import views as frozen_views
@@ -53,7 +53,6 @@ from hearthline.protocol.scoring.rules import (
 )
 from hearthline.protocol.training.procedure import ScheduleState
 from hearthline.protocol.training.schedule import advance_schedule, choose_step, compute_procedure
-from hearthline.protocol.version import PROTOCOL_VERSION
 
 
 class _HashedParts(msgspec.Struct):
@@ -64,7 +63,7 @@ class _HashedParts(msgspec.Struct):
 class StoredRecord:
     """The JSON `data` of a record of any version, with its digests and its decoded view.
 
-    A record of an earlier version is checked in its `frozen` form.
+    A record of a version before 5 is checked in its `frozen` form.
     """
 
     def __init__(self, data: bytes) -> None:
@@ -73,7 +72,7 @@ class StoredRecord:
         self.header_digest = compute_header_digest(parts.header)
         self.body_digest = compute_body_digest(parts.body)
         self.view = views.decode_record(data)
-        is_frozen = self.view.header.protocol_version < PROTOCOL_VERSION
+        is_frozen = self.view.header.protocol_version < v5.VERSION
         self.frozen = frozen_views.decode_record(data) if is_frozen else None
 
     def is_authentic(self, pool_id: Digest, genesis: Genesis, round_number: int) -> bool:

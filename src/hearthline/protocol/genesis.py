@@ -11,7 +11,8 @@ from hearthline.protocol.crypto import Count, Digest, PublicKey, hash_tagged
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import Measurement, Reference
 from hearthline.protocol.training.procedure import ReplayTest
-from hearthline.protocol.version import PROTOCOL_VERSION
+
+_FROZEN_CONFIGURATION_VERSIONS = (1, 2, 3, 4)
 
 
 class BlobRef(msgspec.Struct, frozen=True):
@@ -125,14 +126,14 @@ class Job(msgspec.Struct, frozen=True, kw_only=True, dict=True):
 class Genesis(msgspec.Struct, frozen=True, kw_only=True):
     """The public, immutable identity of a pool."""
 
-    format_version: Literal[1, 2, 3, 4, 5] = 5  # also the protocol version of round 1
+    format_version: Literal[1, 2, 3, 4, 5, 6] = 6  # also the protocol version of round 1
     pool_key: PublicKey  # verifies receipts and headers
     model: ModelSpec
     initial_model: BlobRef
     data: DataSegment
     evaluation_set: BlobRef  # one fixed public batch outside the training data; never affects pay
     stakes: dict[PublicKey, Count]  # validators that are drawn from round 1
-    configuration: Configuration | None = None  # None in earlier versions
+    configuration: Configuration | None = None  # None before version 5
 
     def build_first_job(
         self, self_test: tuple[Measurement, ...] = (), replay_test: ReplayTest | None = None
@@ -150,9 +151,9 @@ class Genesis(msgspec.Struct, frozen=True, kw_only=True):
 
 
 def decode_genesis(genesis_json: bytes) -> Genesis:
-    """Decode the content of genesis.json. Only `compat` reads an earlier `configuration`."""
+    """Decode the content of genesis.json. Only `compat` reads a frozen `configuration`."""
     fields = msgspec.json.decode(genesis_json, type=dict[str, Any])
-    if fields.get("format_version") != PROTOCOL_VERSION:
+    if fields.get("format_version") in _FROZEN_CONFIGURATION_VERSIONS:
         fields.pop("configuration", None)
     return msgspec.convert(fields, Genesis)
 

@@ -36,7 +36,7 @@ from hearthline.protocol.version import PROTOCOL_VERSION
 class PoolState(msgspec.Struct, kw_only=True):
     """The content of a checkpoint."""
 
-    format_version: Literal[3] = 3
+    format_version: Literal[4] = 4
     protocol_version: int = PROTOCOL_VERSION  # a lower one opens no round until it is upgraded
     later_jobs: tuple[Job, ...] = ()  # from job 2 on
     ended_jobs: tuple[JobProgress, ...] = ()  # all but the latest

@@ -3,4 +3,4 @@
 Live code runs only this version. `hearthline.compat` reads what earlier ones have stored.
 """
 
-PROTOCOL_VERSION = 5
+PROTOCOL_VERSION = 6
