@@ -165,13 +165,18 @@ async def test_retention_covers_the_bucket_while_the_first_node_cannot_use_it(tm
         await wait_until(lambda: key not in server.objects)
 
 
-async def test_corrupt_copy_of_an_archived_update_is_deleted(tmp_path, server):
+@pytest.mark.parametrize("is_truncated", [False, True])
+async def test_corrupt_copy_of_an_archived_update_is_deleted(tmp_path, server, is_truncated):
     server.fault, config = "deny-put", server.build_config(1)
     async with run_cluster(tmp_path, config=config, start_storage=start_storage) as cluster:
         (submission,) = await cluster.reveal_before_seal(1)
         number, blob = (await cluster.finish_round()).round_number, submission.blob
         (path,) = cluster.find_files("storage-0", blob)
-        path.write_bytes(bytes(blob.size))
+        path.write_bytes(bytes(blob.size - is_truncated))
+        if is_truncated:  # the index then has the wrong size
+            cluster.processes.kill_node("storage-0")
+            cluster.processes.restart_node("storage-0")
+            await cluster.wait_until_healthy("storage-0")
         server.fault = None
         await wait_until(lambda: cluster.read_metric("storage-0", "hearthline_storage_corrupt"))
         server.objects[f"{cluster.pool.pool_id}/blobs/{blob.digest}/{number}"] = submission.data

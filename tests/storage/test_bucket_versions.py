@@ -4,7 +4,10 @@ from pathlib import Path
 
 from botocore.session import Session
 
+from hearthline.coordinator.replication.certificates import write_credentials
+from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.storage.bucket import Bucket
+from hearthline.storage.bucket_versions import ObjectVersions
 from tests.support.object_store import CREDENTIALS, run_seaweedfs
 
 
@@ -31,3 +34,12 @@ async def test_retention_deletes_every_version_of_only_the_expired_round(tmp_pat
         expected_keys = {"example/blobs/a/10", "example/rounds/10/a"}
         assert list_version_keys(client, config.bucket) == expected_keys
         assert (await bucket.find_object("a"))[0] == "blobs/a/10"
+
+
+def test_client_trusts_ssl_cert_file_and_ignores_aws_profile(tmp_path, monkeypatch):
+    authority_file = str(write_credentials(bytes(32), {"127.0.0.1"}, tmp_path).authority_file)
+    for name, value in (CREDENTIALS | {"AWS_PROFILE": "absent"}).items():
+        monkeypatch.setenv(name, value)
+    monkeypatch.setenv("SSL_CERT_FILE", authority_file)
+    versions = ObjectVersions(ObjectStoreConfig("bucket", "https://127.0.0.1:1"), "example", 1, 1)
+    assert versions._get_client()._endpoint.http_session._verify == authority_file

@@ -122,6 +122,16 @@ def run_storage_with_request_limit(pool, name):
     return node.run_storage(pool, name)
 
 
+async def test_node_that_was_paused_while_the_mean_was_replaced_serves_the_final_one(tmp_path):
+    async with run_relaying_node(tmp_path, MEAN_DATA) as context:
+        sender = means.MeanSender(context, relay := AsyncMock(), AsyncMock())
+        await sender.send_mean(Mock(), 1, 0, False)
+        final_mean = BlobRef("1" * 64, 1)
+        context._status = Mock(round_number=2, final_round_number=1, final_mean=final_mean)
+        await sender.send_mean(Mock(), 1, 0, False)
+        relay.cache_blob.assert_awaited_with(final_mean)
+
+
 async def test_polls_expire_are_limited_and_end_when_their_round_is_skipped(single_node_cluster):
     cluster, (name,) = single_node_cluster, single_node_cluster.names
     cluster.processes.stop_node(name)
@@ -195,7 +205,7 @@ async def run_relaying_node(directory, mean_data):
     )
     mean = BlobRef(compute_digest(MEAN_DATA), len(MEAN_DATA))
     context._status = Mock(round_number=1, final_round_number=0, mean=mean)
-    context.means, context.may_finish = {1: mean}, asyncio.Event()
+    context.may_finish = asyncio.Event()
 
     async def generate_chunks():
         yield mean_data[:-1]
@@ -213,7 +223,8 @@ async def test_node_that_still_relays_the_mean_at_finality_serves_it(tmp_path):
         blob_sender = AsyncMock()
         sender = means.MeanSender(context, BlobRelay(context), blob_sender)
         assert (await sender.send_mean(Mock(), 1, 0, True)).status == 204
-        context._status = Mock(round_number=1, final_round_number=1, mean=None)
+        mean = context.status.mean
+        context._status = Mock(round_number=1, final_round_number=1, mean=None, final_mean=mean)
         with pytest.raises(RefusedError, match="not_found"):  # a stalled relay holds no worker
             await sender.send_mean(Mock(), 1, 0, True)
         context.may_finish.set()

@@ -173,3 +173,28 @@ async def test_small_blobs_whose_fsync_failed_are_not_stored(tmp_path, monkeypat
         await store.add_synced_blobs({compute_digest(data): data for data in (b"a", b"b")}, ROUND_1)
     assert store.blob_count == 0
     assert not [path for path in tmp_path.rglob("*") if path.is_file()]
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+async def test_removal_deletes_the_links_of_earlier_locations(tmp_path, is_restarted):
+    store = open_store(tmp_path)
+    locations = [Location(BlobKind.UPDATE, 1, copyset) for copyset in "abc"]
+    for location in locations:
+        blob = await add_bytes(store, b"update", location)
+    store = open_store(tmp_path) if is_restarted else store
+    await store.remove_blob(blob.digest, locations[-1])
+    assert not list(tmp_path.glob(f"blobs-v1/*/{blob.digest}"))
+
+
+async def test_verification_of_an_fsynced_file_reads_the_device(tmp_path, monkeypatch):
+    store = open_store(tmp_path)
+    blob = await add_bytes(store, b"model", PERMANENT)
+    await store.sync_blob(blob.digest)
+    path = store.get_path(blob.digest)
+
+    def expose_corrupt_sector(descriptor, offset, length, advice):
+        if advice == os.POSIX_FADV_DONTNEED and os.fstat(descriptor).st_ino == path.stat().st_ino:
+            path.write_bytes(bytes(blob.size))
+
+    monkeypatch.setattr(os, "posix_fadvise", expose_corrupt_sector)
+    assert not await store.verify_blob(blob.digest)

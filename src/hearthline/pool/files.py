@@ -134,6 +134,13 @@ def append_whole_line(path: Path, line: bytes) -> None:
         file.write(line + b"\n")
 
 
+def evict_cached_pages(path: Path) -> None:
+    """Make the next read of the fsynced file at `path` come from the device."""
+    if sys.platform == "linux":
+        with path.open("rb", buffering=0) as file:
+            os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+
+
 def compute_file_digest(path: Path) -> Digest:
     """Return the BLAKE3 digest of the file at `path`, in constant memory."""
     hasher = blake3()

@@ -211,6 +211,7 @@ def _skip_rounds(pool: PoolState, next_round_number: int) -> None:
     first = max([pool.final_round_number, *(last for _, last in pool.lost_rounds)]) + 1
     if first < next_round_number:
         pool.lost_rounds += ((first, next_round_number - 1),)
+        pool.final_mean = None
         # A lost round may have refuted a sample.
         pool.fallback.start_fallback(pool.parameters, FallbackReason.RESTORE)
 

@@ -49,6 +49,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     previous_digest: Digest
     model: BlobRef
     velocity: BlobRef | None = None
+    final_mean: BlobRef | None = None  # of round `final_round_number`
     parameters: Parameters
     reference: Reference
     self_test: tuple[Measurement, ...] = ()  # of job 1, like `replay_test`
@@ -128,7 +129,7 @@ class PoolState(msgspec.Struct, kw_only=True):
         """Set what rounds learn to the start of the latest job, which is not job 1."""
         job, progress = self.later_jobs[-1], self.progress
         assert job.reference is not None
-        self.model, self.velocity = job.initial_model, None
+        self.model, self.velocity, self.final_mean = job.initial_model, None, None
         self.reference, self.schedule = job.reference, ScheduleState()
         progress.trained_round_count = progress.plateau_round_count = 0
         progress.loss = progress.plateau_loss = None

@@ -231,6 +231,7 @@ class Status(msgspec.Struct, frozen=True, kw_only=True):
     extensions: tuple[Extension, ...] = ()  # the parts of `extension_ms`
     is_overdue: bool = False  # the operator may abandon the round
     mean: BlobRef | None = None  # of the open round once it is summed; it may change until finality
+    final_mean: BlobRef | None = None  # of round `final_round_number`, until another job starts
     gradient: BlobRef | None = None  # the pooled gradient of the open round, once it is summed
     audit_warning: str | None = None  # names stalled audits and their remedy
     slow_storage_nodes: tuple[str, ...] = ()  # up, but with a very slow link or disk

@@ -36,6 +36,7 @@ def build_status(pool: PoolState, round_: Round | None, down_nodes: tuple[str, .
         ticket_bits=round_.submissions.admission.ticket_bits if round_ else 0,
         recipe=round_.recipe if round_ else None,
         mean=round_.committees.mean if round_ else None,
+        final_mean=pool.final_mean,
         gradient=round_.committees.gradient if round_ else None,
         storage_version=pool.storage_version,
         coordinators_version=pool.membership.coordinators_version,

@@ -77,7 +77,7 @@ class Archiver:
     async def _wait_until_due(self, retry_count: int) -> None:
         delay_s = CHECK_INTERVAL_S + compute_backoff_s(retry_count, timing.SCRUB_INTERVAL_S)
         await asyncio.sleep(delay_s)
-        while not (self._context.is_member and self._repairer.is_pool_idle()):
+        while not (self._context.is_member and self._repairer.idle_time.is_pool_idle()):
             await asyncio.sleep(CHECK_INTERVAL_S)
 
     async def restore_permanent_blob(self, digest: Digest) -> None:
@@ -155,7 +155,7 @@ class Archiver:
             return holders[:1] == [context.name]
 
         async def archive_blob(blob: BlobRef) -> bool:
-            if not self._repairer.is_pool_idle():
+            if not self._repairer.idle_time.is_pool_idle():
                 return False
             if not await is_in_bucket(blob, number):
                 if not (store.get_path(blob.digest) and await store.verify_blob(blob.digest)):
@@ -163,7 +163,7 @@ class Archiver:
                 await self._bucket.upload_blob(
                     store.get_whole_file(blob.digest), blob.digest, number
                 )
-                if not await is_in_bucket(blob, number):
+                if not await self._bucket.verify_blob(blob, number):
                     message = f"the object store accepted {blob.digest}, but does not return it"
                     raise RefusedError(ErrorCode.UNAVAILABLE, message)
             if location == PERMANENT:
@@ -179,11 +179,11 @@ class Archiver:
                 read_errors.append(error)
                 return False
 
-        blobs = [
-            blob
-            for blob in store.list_blobs(location, include_damaged=location != PERMANENT)
-            if blob.digest not in self._permanent_digests
-        ]
+        blobs = store.list_blobs(
+            location,
+            include_damaged=location != PERMANENT,
+            excluded_digests=self._permanent_digests,
+        )
         random.shuffle(blobs)
         blobs.sort(key=is_first_holder, reverse=True)  # by the end, the others have uploaded theirs
         await run_concurrently(archive_readable_blob, blobs, _CONCURRENT_UPLOADS)

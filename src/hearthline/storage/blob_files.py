@@ -7,7 +7,7 @@ import sys
 from enum import Enum
 from pathlib import Path
 
-from hearthline.pool.files import compute_blob_ref, sync_path
+from hearthline.pool.files import compute_blob_ref, evict_cached_pages, sync_path
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 
@@ -29,9 +29,11 @@ class FileState(Enum):
         return self in (FileState.UNREADABLE, FileState.CORRUPT, FileState.MISSING)
 
 
-def inspect_file(path: Path) -> tuple[FileState, int]:
+def inspect_file(path: Path, *, reads_device: bool = True) -> tuple[FileState, int]:
     """Hash the file at `path`, whose name is its digest, and return its state and size."""
     try:
+        if reads_device:
+            evict_cached_pages(path)
         blob = compute_blob_ref(path)
     except FileNotFoundError:
         return FileState.MISSING, 0

@@ -87,14 +87,17 @@ class Bucket:
         return sizes.get(_build_key(blob.digest, round_number)) == blob.size
 
     async def verify_blob(self, blob: BlobRef, round_number: int) -> bool:
-        """Return whether a reader gets the bytes of `blob` until `round_number` is deleted."""
+        """Return whether a reader gets the bytes of `blob` until `round_number` is deleted.
+
+        Only its digest counts, because the size can be that of a truncated file.
+        """
         sizes, key = await self._list_objects(blob.digest), _build_key(blob.digest, round_number)
         for item in {key, next(iter(sizes), key)}:
-            if sizes.get(item) != blob.size:
+            if not sizes.get(item):
                 return False
             hasher = blake3()
             try:
-                async for chunk in self.read_object(item, 0, blob.size):
+                async for chunk in self.read_object(item, 0, sizes[item]):
                     hasher.update(chunk)
             except RefusedError as error:
                 refusal = error.refusal

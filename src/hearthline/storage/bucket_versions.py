@@ -1,5 +1,6 @@
 """Permanent deletion in a versioned bucket. obstore can neither list nor delete versions."""
 
+import os
 import threading
 from typing import Any
 
@@ -50,6 +51,11 @@ class ObjectVersions:
             retries={"mode": "standard", "total_max_attempts": 1},  # the caller repeats its pass
             max_pool_connections=self._connection_count,
         )
-        return Session().create_client(
-            "s3", self._config.region or None, endpoint_url=endpoint, config=options
+        # Like obstore, it ignores AWS_PROFILE and trusts the authorities in SSL_CERT_FILE.
+        return Session({"profile": (None, None, None, None)}).create_client(
+            "s3",
+            self._config.region or None,
+            verify=os.environ.get("SSL_CERT_FILE") or None,
+            endpoint_url=endpoint,
+            config=options,
         )

@@ -23,7 +23,8 @@ class CandidateCollector:
         context = self._context
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S)
-            for location in context.store.list_locations() if self._repairer.is_pool_idle() else ():
+            await self._repairer.idle_time.wait_until_idle()
+            for location in context.store.list_locations():
                 is_final = location.round_number <= context.status.final_round_number
                 if location.kind is BlobKind.CANDIDATE and is_final:
                     await self._collect_location(location)

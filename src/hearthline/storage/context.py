@@ -59,7 +59,6 @@ class NodeContext:
         self.opened_parameters: Parameters | None = None  # of the latest round, unless it is lost
         self.opening: RoundOpening | None = None  # of the latest round that the node saw open
         self.velocity: BlobRef | None = None  # with which the latest round opened
-        self.means: dict[int, BlobRef] = {}  # of the latest round with one, even after it is final
         self.build_lock = asyncio.Lock()  # held while the node builds a model
         self.is_build_awaited = False  # the node is to log or to hold the model that it builds
         self.unrevealed_commits: dict[PublicKey, Commit] = {}  # logged through this node
@@ -184,7 +183,6 @@ class NodeContext:
                 await self._prepare_for_status(status, previous)
                 if job is not self.job:
                     self.job = job
-                    self.means = {status.round_number: status.mean} if status.mean else {}
                     self.store.disk.reserved_size = RESERVED_MODEL_COUNT * job.initial_model.size
                 if previous and status.final_round_number > previous.final_round_number:
                     self.store.clear_cache()
@@ -220,8 +218,6 @@ class NodeContext:
         number = status.round_number
         is_new_round = previous is None or previous.round_number != number
         await self.peers.follow_status(status, self.coordinator)
-        if status.mean is not None:
-            self.means = {number: status.mean}
         if is_new_round or not self._keys or self._keys.storage_version < status.storage_version:
             await self._fetch_keys()
         if status.phase is Phase.FINAL:

@@ -46,7 +46,9 @@ class MeanSender:
         end_s = asyncio.get_running_loop().time() + timeout_s + NODE_TIMEOUT_S / 3
 
         def find_mean(status: Status) -> BlobRef | None:
-            return context.means.get(round_number) if status.mean or is_over(status) else None
+            if round_number == status.final_round_number:
+                return status.final_mean
+            return status.mean if round_number == status.round_number else None
 
         async def read_chunks(blob: BlobRef, offset: int, end: int) -> AsyncGenerator[Buffer, None]:
             scope.reschedule(None)  # the response has started

@@ -79,7 +79,9 @@ async def _run_loops(node: NodeComponents) -> None:
         tasks.create_task(node.log_archive.mirror_objects())
         await node.context.wait_for_status()
         reachability = ReachabilityMonitor(node.context, node.heartbeats)
-        scrub = functools.partial(node.log_archive.scrub_objects, node.repairer.is_pool_idle)
+        scrub = functools.partial(
+            node.log_archive.scrub_objects, node.repairer.idle_time.is_pool_idle
+        )
         tasks.create_task(retry_refusals(scrub, "scrub the log archive"))
         for run_loop in (
             node.heartbeats.send_heartbeats,
@@ -94,6 +96,7 @@ async def _run_loops(node: NodeComponents) -> None:
             MeanJoiner(node.context).follow_rounds,
             node.models.follow_means,
             CandidateCollector(node.context, node.repairer).collect_candidates,
+            node.repairer.idle_time.follow_rounds,
             node.repairer.follow_pool,
             node.repairer.run_repairs,
             node.repairer.schedule_full_passes,

@@ -2,12 +2,10 @@
 
 import asyncio
 import contextlib
-import errno
 import logging
 import random
-import time
 from collections import defaultdict
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection
 from typing import Any
 
 import aiohttp
@@ -21,19 +19,20 @@ from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.placement import COPYSET_SIZE
-from hearthline.protocol.records import Phase
 from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
+from hearthline.storage.idle_time import IdleTime
 from hearthline.storage.replication import Replicator
 from hearthline.storage.restore import Handover
 from hearthline.storage.store import PERMANENT, BlobKind, Location
-from hearthline.timing import BULK_TIMEOUT_S, CHECK_INTERVAL_S, REQUEST_TIMEOUT_S
+from hearthline.timing import CHECK_INTERVAL_S, REQUEST_TIMEOUT_S
 
 MAX_INVENTORY_LENGTH = 2000
 
 _COPIES_PER_TARGET = 32  # concurrent, from all nodes together
 _MAX_CONCURRENT_TARGETS = 16
 _CONCURRENT_REMOVALS = 4
+_ROUTINE_LOCATIONS_PER_PASS = 100
 _REQUEST_TIMEOUT = aiohttp.ClientTimeout(total=REQUEST_TIMEOUT_S)
 
 _logger = logging.getLogger(__name__)
@@ -56,8 +55,8 @@ class LossNotice(msgspec.Struct, frozen=True):
 class Repairer:
     """Restores, moves and expires copies.
 
-    From the commit deadline to finality the links belong to the round, so repairs wait unless one
-    more fault could destroy the last copy of a blob. Even then, a backlog of reveals comes first.
+    Repairs wait for the idle time unless one more fault could destroy the last copy of a blob. Even
+    then, a backlog of reveals comes first. Named losses go first, and then the newest locations.
     """
 
     def __init__(
@@ -66,14 +65,20 @@ class Repairer:
         self.pending_locations: set[Location] = set()
         # Whether a bucket holds an update, so that a node which lacks it needs no new copy.
         self.is_archived: Callable[[BlobRef, Location], Awaitable[bool]] | None = None
+        self.idle_time = IdleTime(context)
         self._context = context
         self._replicator = replicator
         self._is_overloaded = is_overloaded
         self._handover = Handover(context)
         self._faulty_names: set[str] = set()  # since all copies were last complete
         self._is_repairing = False
-        self._full_round_number: int | None = None  # the latest in which the disk was full
-        self._idle_from_s = 0.0
+        self._lost_locations: set[Location] = set()  # pending, and named by a notice
+        self._deferred_locations: set[Location] = set()  # until their holders are not avoided
+        self._routine_locations: list[Location] = []  # that a full pass has yet to compare
+        self._fault_count = 0
+        # The permanent blobs that had all their copies since the last fault. Their number grows
+        # with the pool's age, and every round adds to their location.
+        self._copied_digests: set[Digest] = set()
         self._notice_slots = asyncio.Semaphore(MAX_CONNECTED_NODE_COUNT)
         self._unsent_notices: set[tuple[str, LossNotice]] = set()
 
@@ -85,7 +90,8 @@ class Repairer:
             or any(name not in down_names for name, _ in self._unsent_notices)
             or (context.name in down_names and context.store.disk.error is None)
         )
-        locations = self.pending_locations | self._replicator.incomplete_locations
+        locations = self.pending_locations | self._deferred_locations
+        locations |= self._replicator.incomplete_locations
         locations.update(  # only a peer can replace these, and all its copies may be corrupt too
             location
             for blob, location in context.store.list_corrupt_blobs()
@@ -111,6 +117,7 @@ class Repairer:
         """Schedule the repair of what another node may have lost."""
         self._faulty_names.add(notice.node)
         self._schedule_repairs(lambda location: notice.location in (None, location))
+        self._lost_locations.update(self.pending_locations.intersection([notice.location]))
 
     def announce_loss(self, location: Location | None = None) -> None:
         """Ask all other nodes to restore what this node should hold of `location`."""
@@ -138,53 +145,52 @@ class Repairer:
             if status.round_number != previous.round_number:  # it may open with a new velocity
                 self.pending_locations.add(PERMANENT)
             if status.final_round_number != previous.final_round_number:
-                self._schedule_repairs(
-                    Location(BlobKind.UPDATE, previous.final_round_number + 1).__le__
-                )
-                # Background work waits while the workers download the model.
-                delay_s = min(BULK_TIMEOUT_S, context.parameters.commit_window_ms / 10_000)
-                self._idle_from_s = time.monotonic() + delay_s
+                first_location = Location(BlobKind.UPDATE, previous.final_round_number + 1)
+                self.pending_locations.update(filter(first_location.__le__, self._list_locations()))
             previous, previous_names, previous_counts = status, set(context.peers.urls), counts
 
     async def schedule_full_passes(self) -> None:
         """Compare all locations periodically, in case a loss went unannounced."""
+        self._schedule_repairs()
         while True:
-            self._schedule_repairs()
             await asyncio.sleep(timing.FULL_REPAIR_INTERVAL_S)
+            self._routine_locations = self._routine_locations or self._list_locations()
 
     async def run_repairs(self) -> None:
         """Process the scheduled repairs and apply retention, until cancelled."""
         context, retry_count = self._context, 0
+        avoided_names = context.peers.health.avoided_names
         while True:
             await asyncio.sleep(CHECK_INTERVAL_S + compute_backoff_s(retry_count))
-            if self.is_pool_idle():
+            if self.idle_time.is_pool_idle():
                 for location in filter(context.is_expired, context.store.list_locations()):
                     await context.store.remove_location(location)
-            faulty_names, are_all_copied = set(self._faulty_names), True
-            while self._replicator.incomplete_locations:
-                self.pending_locations.add(self._replicator.incomplete_locations.pop())
-                self._faulty_names.add(context.name)
-            for location in sorted(self.pending_locations, reverse=True):
-                are_all_copied &= self._may_copy() and await self._repair_location(location)
-            if are_all_copied:
-                self._faulty_names -= faulty_names
-            retry_count = retry_count + 1 if self.pending_locations and self._may_copy() else 0
+                    self._deferred_locations.discard(location)
+            if avoided_names != (avoided_names := context.peers.health.avoided_names):
+                self._add_locations(self._deferred_locations)
+                self._deferred_locations = set()
+            is_finished = await self._run_pass()
+            retry_count = retry_count + 1 if is_finished and self.pending_locations else 0
+            if is_finished and self._routine_locations and self.idle_time.is_pool_idle():
+                self._add_locations(self._routine_locations[:_ROUTINE_LOCATIONS_PER_PASS])
+                del self._routine_locations[:_ROUTINE_LOCATIONS_PER_PASS]
 
-    def is_pool_idle(self) -> bool:
-        """Return whether background traffic would not compete with a round."""
-        status = self._context.status
-        if status.phase in (Phase.COMMIT, Phase.FINAL):
-            return time.monotonic() >= self._idle_from_s
-        # The round may wait for the space that background work frees. That work continues to the
-        # end of the round, since the next uploads would fill a disk just above its reserve again.
-        error = self._context.store.disk.error
-        if error is not None and error.errno in (errno.ENOSPC, errno.EDQUOT):
-            self._full_round_number = status.round_number
-        if self._full_round_number == status.round_number:
-            return True
-        now_ms = self._context.coordinator.get_pool_time_ms()
-        # A round that takes a second reveal window is stalled, and may be waiting for a repair.
-        return now_ms > status.reveal_deadline_ms + self._context.parameters.reveal_window_ms
+    async def _run_pass(self) -> bool:
+        """Return whether each pending location was tried. A pause or a new fault ends the pass."""
+        while self._replicator.incomplete_locations:
+            self.pending_locations.add(self._replicator.incomplete_locations.pop())
+            self._faulty_names.add(self._context.name)
+        faulty_names, fault_count, are_all_copied = set(self._faulty_names), self._fault_count, True
+        lost_locations, self._lost_locations = self._lost_locations, set()
+        locations = sorted(self.pending_locations - lost_locations, reverse=True)
+        for location in sorted(self.pending_locations & lost_locations, reverse=True) + locations:
+            if not self._may_copy() or self._fault_count != fault_count:
+                self._lost_locations |= lost_locations & self.pending_locations
+                return False
+            are_all_copied &= await self._repair_location(location)
+        if are_all_copied and not self._deferred_locations:
+            self._faulty_names -= faulty_names
+        return True
 
     def _get_replica_counts(self) -> tuple[int, int | None]:
         """Return the current `replica_count`, and that with which the latest round opened."""
@@ -195,11 +201,21 @@ class Repairer:
         hosts = self._context.peers.placement.hosts
         faulty_hosts = {hosts.get(name, name) for name in self._faulty_names}
         is_high_priority = len(faulty_hosts) >= max(1, self._context.write_quorum - 1)
-        return (is_high_priority and not self._is_overloaded()) or self.is_pool_idle()
+        return (is_high_priority and not self._is_overloaded()) or self.idle_time.is_pool_idle()
+
+    def _list_locations(self) -> list[Location]:
+        locations = self._context.store.list_locations()
+        return [location for location in locations if location.kind >= BlobKind.UPDATE]
 
     def _schedule_repairs(self, predicate: Callable[[Location], bool] = bool) -> None:
-        locations = filter(predicate, self._context.store.list_locations())
-        self.pending_locations.update(item for item in locations if item.kind >= BlobKind.UPDATE)
+        self._add_locations(list(filter(predicate, self._list_locations())))
+        self._fault_count += 1
+
+    def _add_locations(self, locations: Collection[Location]) -> None:
+        """Schedule `locations`, with the blobs that earlier passes found complete."""
+        self.pending_locations.update(locations)
+        if PERMANENT in locations:
+            self._copied_digests = set()
 
     async def _deliver_notice(self, name: str, notice: LossNotice) -> None:
         peers, body, retry_count = self._context.peers, msgspec.json.encode(notice), 0
@@ -238,31 +254,47 @@ class Repairer:
 
     async def _copy_location(self, location: Location) -> bool:
         """Put each blob on its first `replica_count` live nodes; return whether that succeeded."""
+        context = self._context
+        if location != PERMANENT:
+            return await self._copy_blobs(location, context.store.list_blobs(location))
+        for blob in filter(None, (context.status.model, context.velocity)):
+            await self._retain_last_copy(blob)
+        copied_digests, is_copied = self._copied_digests, True
+        blobs = context.store.list_blobs(location, excluded_digests=copied_digests)[::-1]
+        for start in range(0, len(blobs), MAX_INVENTORY_LENGTH):  # a pause keeps the progress
+            page = blobs[start : start + MAX_INVENTORY_LENGTH]
+            if self._may_copy() and await self._copy_blobs(location, page):
+                copied_digests.update(blob.digest for blob in page)
+            else:
+                is_copied = False
+        return is_copied
+
+    async def _copy_blobs(self, location: Location, blobs: list[BlobRef]) -> bool:
+        """An avoided holder gets a substitute, because its copies would delay all other repairs."""
         context, peers = self._context, self._context.peers
-        if location == PERMANENT:
-            for blob in filter(None, (context.status.model, context.velocity)):
-                await self._retain_last_copy(blob)
-        down_names = peers.health.down_names
+        down_names, avoided_names = peers.health.down_names, peers.health.avoided_names
         source_count = COPYSET_SIZE if location.copyset else len(peers.urls)
         concurrency = max(1, _COPIES_PER_TARGET // source_count)
         blobs_by_node: dict[str, list[BlobRef]] = defaultdict(list)
-        for blob in context.store.list_blobs(location):
-            for name in self.list_holders(blob, location, down_names):
+        for blob in blobs:
+            names = self.list_holders(blob, location, down_names)
+            if avoided_names.intersection(names) - {context.name}:
+                self._deferred_locations.add(location)
+                names = self.list_holders(blob, location, avoided_names - {context.name})
+            for name in names:
                 blobs_by_node[name].append(blob)
             await asyncio.sleep(0)
         blobs_by_node.pop(context.name, None)
 
         async def copy_to_node(name: str) -> bool:
             async def copy_blob(blob: BlobRef) -> bool:
-                if not self._may_copy() or peers.health.down_names != down_names:
+                if not self._may_copy() or peers.health.avoided_names != avoided_names:
                     return False
                 is_archived = self.is_archived and await self.is_archived(blob, location)
                 if not is_archived and context.store.get_path(blob.digest) is not None:
                     await self._replicator.copy_blob(blob, location, [name])
                 return True
 
-            if name in peers.health.avoided_names:  # its copies would delay all other repairs
-                return False
             try:
                 blobs = await self._find_missing_blobs(name, location, blobs_by_node[name])
                 random.shuffle(blobs)  # the other holders then copy different blobs
@@ -326,9 +358,9 @@ class Repairer:
             names = self.list_holders(blob, location)
             if opened_count is None or len(names) < max(replica_count, opened_count):
                 return True
-            if context.name in names or peers.health.down_names.intersection(names):
+            if context.name in names or peers.health.avoided_names.intersection(names):
                 return True
-            if not self.is_pool_idle():
+            if not self.idle_time.is_pool_idle():
                 return False
             await self._replicator.copy_blob(blob, location, names, len(names), len(names))
             await context.store.remove_blob(blob.digest, location)

@@ -44,7 +44,7 @@ class Scrubber:
         store, retry_count = self._store, 0
         while True:
             for digest in store.list_unverified_digests():
-                await self._wait_until_idle()
+                await self._repairer.idle_time.wait_until_idle()
                 await store.verify_blob_once(digest)
                 await asyncio.sleep(store.get_size(digest) / SUSPECT_BYTES_PER_S)
             retry_count = retry_count + 1 if store.has_unverified_files else 0
@@ -58,13 +58,9 @@ class Scrubber:
             for location in store.list_locations():
                 if location.kind >= BlobKind.UPDATE:
                     for blob in store.list_blobs(location, include_damaged=True):
-                        await self._wait_until_idle()
+                        await self._repairer.idle_time.wait_until_idle()
                         await self._scrub_blob(blob, BYTES_PER_S)
             await asyncio.sleep(timing.SCRUB_INTERVAL_S)
-
-    async def _wait_until_idle(self) -> None:
-        while not self._repairer.is_pool_idle():
-            await asyncio.sleep(CHECK_INTERVAL_S)
 
     async def _scrub_blob(self, blob: BlobRef, bytes_per_s: int) -> None:
         await self._store.verify_blob(blob.digest)

@@ -11,7 +11,7 @@ import functools
 import re
 import shutil
 from collections import OrderedDict, defaultdict
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from enum import IntEnum
 from pathlib import Path
 from typing import Annotated
@@ -74,6 +74,7 @@ class _File(msgspec.Struct, eq=False, gc=False):
     state: FileState = FileState.UNVERIFIED
     is_unsynced: bool = False  # this process wrote it, and has confirmed it to nobody
     public_ctime_ns: int | None = None  # set for a file of the public directory
+    earlier_locations: tuple[Location, ...] = ()  # of its other links, which are not indexed
 
 
 class MemoryCache:
@@ -151,12 +152,21 @@ class BlobStore:
         """Return all locations, the longest-lived first."""
         return sorted({PERMANENT, *self._files_by_location}, reverse=True)
 
-    def list_blobs(self, location: Location, *, include_damaged: bool = False) -> list[BlobRef]:
+    def list_blobs(
+        self,
+        location: Location,
+        *,
+        include_damaged: bool = False,
+        excluded_digests: Container[Digest] = (),
+    ) -> list[BlobRef]:
         """Return the blobs that expire with `location`. Public files count as permanent."""
         files = [*self._public_files.values()] if location == PERMANENT else []
         files += self._files_by_location.get(location, {}).values()
         sizes = {
-            file.digest: file.size for file in files if include_damaged or not file.state.is_damaged
+            file.digest: file.size
+            for file in files
+            if file.digest not in excluded_digests
+            and (include_damaged or not file.state.is_damaged)
         }
         return [BlobRef(*item) for item in sizes.items()]
 
@@ -334,8 +344,9 @@ class BlobStore:
         async with self._get_lock(digest):
             if (file := self._files.get(digest)) and file.location == location:
                 self._unindex_file(file)
-                path = self._get_file_path(file)
-                await self.disk.run_operation(lambda: path.unlink(missing_ok=True))
+                for path in map(self._get_directory, (*file.earlier_locations, location)):
+                    unlink = functools.partial((path / digest).unlink, missing_ok=True)
+                    await self.disk.run_operation(unlink)
 
     async def remove_location(self, location: Location) -> None:
         """Delete all blobs of `location`."""
@@ -373,7 +384,8 @@ class BlobStore:
 
     async def _verify_file(self, file: _File) -> bool:
         path, was_damaged = self._get_file_path(file), file.state.is_damaged
-        state, size = await self.disk.run_operation(lambda: inspect_file(path), is_slow=True)
+        inspect = functools.partial(inspect_file, path, reads_device=not file.is_unsynced)
+        state, size = await self.disk.run_operation(inspect, is_slow=True)
         if file not in self._list_files(file.digest):  # its location has expired meanwhile
             return False
         file.size = file.size if state.is_damaged else size
@@ -419,6 +431,8 @@ class BlobStore:
                 if location.kind is BlobKind.RELAYED:  # the relay sends these without a check
                     file.state, _ = inspect_file(directory / digest)
                 self._index_file(file)
+            else:
+                self._files[digest].earlier_locations += (location,)
 
     def _index_public_file(self, digest: Digest) -> None:
         """Serve a public file, also one that was added or replaced after the start."""
@@ -434,6 +448,8 @@ class BlobStore:
     def _index_file(self, file: _File) -> None:
         if previous := self._files.get(file.digest):
             self._unindex_file(previous)
+            locations = {*previous.earlier_locations, previous.location} - {file.location}
+            file.earlier_locations = tuple(locations)
         self._files[file.digest] = self._files_by_location[file.location][file.digest] = file
         self._set_state(file, file.state)
 

@@ -222,6 +222,7 @@ def _advance_pool(
     pool.final_round_number = round_.number
     pool.previous_digest = compute_header_digest(header)
     pool.model, pool.velocity = header.model, header.velocity
+    pool.final_mean = round_.committees.mean
     pool.schedule = advance_schedule(body.opening, header)
     pool.progress.add_round(body.opening.parameters, header, body.refund_inputs.claim_amount)
     if header.job_number != pool.job_number:  # the next job was logged during this round
