@@ -12,7 +12,6 @@ from hearthline.protocol.parameters import Parameters
 def build_test_parameters(**overrides) -> Parameters:
     """Return parameters with windows of a few seconds and no admission tickets."""
     defaults = {"commit_window_ms": 4_000, "reveal_window_ms": 2_000, "min_ticket_bits": 0}
-    defaults["early_close_ms"] = 0  # tests hold a window open with its length
     return Parameters(**defaults | overrides)
 
 

@@ -17,7 +17,6 @@ def build_parameters(**overrides):
     defaults = {
         "commit_window_ms": 2000,
         "reveal_window_ms": 12_000,
-        "early_close_ms": 0,  # tests time their events by the published deadlines
         "evaluation_time_ms": 100,
         "min_ticket_bits": 0,
         "scoring": ScoringConfig(gradient_batch_count=2),

@@ -57,7 +57,6 @@ DURABLE = "[up]*"  # matches the directories of updates and of permanent blobs
 PARAMETERS = Parameters(
     commit_window_ms=500,
     reveal_window_ms=600_000,
-    early_close_ms=0,  # tests hold a window open with its length
     min_ticket_bits=0,
     draw_percent=0,
     stake_delay_rounds=0,

@@ -35,7 +35,6 @@ VERSION_HEADERS = {"Hearthline-Protocol": "6"}
 # The reveal window ends when the test drains the storage nodes, not after a real-time delay.
 TEST_PARAMETERS = Parameters(
     reveal_window_ms=1,
-    early_close_ms=0,
     drain_timeout_ms=HOUR_MS,
     storage_timeout_ms=HOUR_MS,
     min_ticket_bits=0,
