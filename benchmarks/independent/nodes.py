@@ -24,7 +24,6 @@ from hearthline.protocol.crypto import get_public_key
 
 SETTINGS = {"min_ticket_bits": 4, "draw_percent": 10}
 SETTINGS["certification_size"] = 1  # so that a round merges eligible updates that it did not replay
-SETTINGS["early_close_ms"] = 0  # the probes time their messages by the published deadlines
 LONG_SETTINGS = {
     "commit_window_ms": 20_000,
     "reveal_window_ms": 10_000,

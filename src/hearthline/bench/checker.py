@@ -29,16 +29,18 @@ from hearthline.bench.events import (
     Verification,
 )
 from hearthline.bench.history import History, shorten_digest
+from hearthline.bench.honest_checks import check_honest_keys
 from hearthline.bench.plan import REFERENCE_COUNT
+from hearthline.bench.standings import compute_sample_size, find_vetted_indexes
 from hearthline.bench.tampering import TAMPERINGS
 from hearthline.bench.timing import MAX_CLOCK_SKEW_MS
 from hearthline.bench.watcher import compute_position
 from hearthline.bench.workers.behavior import HONEST, NOISE, UNPAID_LABELS
-from hearthline.protocol.committees.sample_rules import plan_samples
 from hearthline.protocol.records import Phase, compute_header_digest
 
 _SEAT_IMBALANCE_FACTOR = 1.25  # of `evaluation_budget`, which assumes equally many seats
 _MAX_SCORING_FACTOR = 2  # of `evaluation_budget`, with confirmations, disputes and backups
+_BURIED_POISON_DIVISOR = 20  # a small slice of tokens can hide the weaker variant of one update
 
 
 class Violation(NamedTuple):
@@ -116,7 +118,10 @@ def _check_acknowledgements(history: History, final: FinalRound) -> Iterator[Vio
         if not reveal.is_valid:
             yield Violation("P1/invalid-acknowledged", f"{description} is invalid")
         is_late = reveal.is_late and not _is_within_extension(history, reveal)
-        if is_late or reveal.scheduled_pool_ms > deadlines.reveal_deadline_ms:
+        # The last reveal can close the window, and its key's estimate of the time can be ahead.
+        is_closed_early = reveal.scheduled_pool_ms + reveal.lead_ms > deadlines.reveal_deadline_ms
+        sent_ms = reveal.sent_pool_ms if is_closed_early else None
+        if is_late or (sent_ms or reveal.scheduled_pool_ms) > deadlines.reveal_deadline_ms:
             yield Violation("P1/late-acknowledged", f"{description} was sent after the deadline")
         if (result := results.get(reveal.worker_index)) and result.digest != reveal.digest:
             yield Violation("P3/acknowledged-lost", f"{description} is not in the record")
@@ -142,8 +147,7 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
     commits = {event.worker_index: event for event in history.select_events(CommitAttempt, number)}
     reveals = {event.worker_index: event for event in history.select_events(RevealAttempt, number)}
     is_replayed = history.plan.scenario.build_parameters().training.mode == "replayed"
-    attempts = history.select_events(CommitAttempt)
-    trained_indexes = {event.worker_index for event in attempts if event.label == HONEST}
+    vetted_indexes = find_vetted_indexes(history, number)
     for result in history.select_events(ResultRead, number):
         commit, reveal = commits.get(result.worker_index), reveals.get(result.worker_index)
         if commit is None or not (result.weight or result.reward):
@@ -151,15 +155,27 @@ def _check_accepted_updates(history: History, final: FinalRound) -> Iterator[Vio
         if reveal is None or {commit.outcome, reveal.outcome} - {ACKNOWLEDGED, UNANSWERED}:
             description = f"the accepted update of worker {result.worker_index}"
             yield Violation("P1/refused-accepted", f"{description} was refused or never sent")
-        # A key that never trains cannot be vetted, so its recorded standing excuses nothing.
+        # The record's standing and screening count only for a key that the history shows as vetted.
         must_fail = final.has_shard_test or is_replayed
-        if result.worker_index in trained_indexes:
+        if result.worker_index in vetted_indexes:
             is_tested = final.has_shard_test and result.is_screened
             must_fail = is_tested or (must_fail and not result.is_vetted)
         unpaid_labels = {NOISE, *TAMPERINGS, *(UNPAID_LABELS if must_fail else ())}
         if commit.label in unpaid_labels and not _is_within_extension(history, reveal):
             message = f"worker {result.worker_index} ({commit.behavior}) earned {result.reward}"
             yield Violation("P6/attacker-paid", message)
+
+
+def _check_buried_poison(history: History, final: FinalRound) -> Iterator[Violation]:
+    """Screening stops nearly all buried poison, also the variant whose label allows some pay."""
+    number = final.header.round_number
+    commits = history.select_events(CommitAttempt, number)
+    indexes = {commit.worker_index for commit in commits if commit.behavior == "buried-poison"}
+    results = history.select_events(ResultRead, number)
+    paid_count = sum(result.reward > 0 for result in results if result.worker_index in indexes)
+    if paid_count > max(1, len(indexes) // _BURIED_POISON_DIVISOR):
+        message = f"{paid_count} of {len(indexes)} buried-poison updates earned a reward"
+        yield Violation("P6/attacker-paid", message)
 
 
 def _check_totals(history: History, final: FinalRound) -> Iterator[Violation]:
@@ -207,8 +223,10 @@ def _check_evaluations(history: History, final: FinalRound) -> Iterator[Violatio
     scoring_limit = factor * parameters.scoring.evaluation_budget + loss_vote_count
     # The round's own shards get the larger of the sample and a second budget, and a third replaces
     # absent auditors. A replay of the last round may continue.
-    plan, budget = plan_samples(parameters, scenario.validators), parameters.replays_per_validator
-    sample_share = -(-plan.sample_count * plan.auditor_count // scenario.validators)
+    key_count, auditor_count = compute_sample_size(scenario)
+    key_count = min(key_count, len(find_vetted_indexes(history, number)))
+    sample_share = -(-key_count * auditor_count // scenario.validators)
+    budget = parameters.replays_per_validator
     replay_count = 2 * budget + max(budget, sample_share) + 1
     replay_limit = replay_count * final.evaluations_per_replay
     for usage in history.select_events(ValidatorUsage, number):
@@ -239,6 +257,8 @@ def _check_recomputations(history: History, final: FinalRound) -> Iterator[Viola
 _ROUND_CHECKS = (
     _check_acknowledgements,
     _check_accepted_updates,
+    _check_buried_poison,
+    check_honest_keys,
     _check_totals,
     _check_disputes,
     _check_evaluations,

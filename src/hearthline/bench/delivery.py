@@ -1,5 +1,7 @@
 """Times the end of a round for one client: a hosted key or a probe."""
 
+from functools import partial
+
 from hearthline.bench.events import RoundFetch, StageSeen
 from hearthline.bench.history import Recorder
 from hearthline.bench.watcher import PoolWatcher
@@ -18,20 +20,30 @@ async def fetch_final_round(
     key: PublicKey,
 ) -> tuple[WorkerStatement, RoundFetch]:
     """Fetch the statement of `key` and, with `models`, the model, as the standard worker does."""
-    first_home, start_ms = home.list_nodes()[0].name, watcher.measure_since_deadline_ms(opening)
+    measure_time_ms = partial(watcher.measure_time_ms, opening.round_number)
+    first_home, start_ms = home.list_nodes()[0].name, measure_time_ms()
     mean_ms = model_ms = None
     if models is not None:
         await models.wait_for_mean(opening)
-        mean_ms = watcher.measure_since_deadline_ms(opening)
+        mean_ms = measure_time_ms()
     statement = await home.wait_for_statement(opening.round_number, key)
-    result_ms, is_model_downloaded = watcher.measure_since_deadline_ms(opening), False
-    if models is not None and (header := statement.header):
+    header, result_ms, is_model_downloaded = statement.header, measure_time_ms(), False
+    assert header is not None
+    if models is not None:
         download_count = models.download_count
         await models.fetch_adapter(header.model, header.step)
-        model_ms = watcher.measure_since_deadline_ms(opening)
+        model_ms = measure_time_ms()
         is_model_downloaded = models.download_count > download_count
+    unextended_ms = header.deadlines.reveal_deadline_ms - header.extension_ms
+    watcher.record_deadline(opening.round_number, unextended_ms)
+    deadline_ms = watcher.get_deadline_ms(opening)
     homes = (first_home, home.list_nodes()[0].name)
-    times_ms = (start_ms, mean_ms, result_ms, model_ms)
+    times_ms = (
+        start_ms - deadline_ms,
+        None if mean_ms is None else mean_ms - deadline_ms,
+        result_ms - deadline_ms,
+        None if model_ms is None else model_ms - deadline_ms,
+    )
     return statement, RoundFetch(
         opening.round_number, machine_index, *homes, *times_ms, is_model_downloaded
     )

@@ -34,6 +34,10 @@ class CommitAttempt(_Event, frozen=True):
     latency_ms: int = 0
     update_index: int | None = None
     retry_end_pool_ms: int | None = None  # its start, plus the time from send-by to the deadline
+    start_pool_ms: int | None = None  # by the key's estimate; `sent_pool_ms` is a lower bound
+    has_slot: bool = False
+    # From the opening to the cutoff, less the key's own computation of the previous round's model.
+    reservation_lead_ms: int = 0
 
 
 class RevealAttempt(_Event, frozen=True):
@@ -54,6 +58,8 @@ class RevealAttempt(_Event, frozen=True):
     stages_ms: dict[str, int] = {}  # this and `trace` are those of a slow or refused upload
     trace: list[str] = []
     first_node: str = ""  # the storage node at which the upload started
+    sent_pool_ms: int | None = None  # a status had shown this time before the upload started
+    lead_ms: int = 0  # from its start to the deadline that the reveal phase began with
 
 
 class ResultRead(_Event, frozen=True):
@@ -74,6 +80,7 @@ class ResultRead(_Event, frozen=True):
     no_weight_reason: str | None = None
     is_vetted: bool = False
     is_screened: bool = True
+    deferred_reward: int = 0
 
 
 class BalanceRead(_Event, frozen=True):
@@ -108,11 +115,12 @@ class FinalRound(_Event, frozen=True):
     """A probe held the model and a reward `elapsed_ms` after `published_deadline_ms`."""
 
     header: RoundHeader
-    published_deadline_ms: int  # the reveal deadline in the opening
+    published_deadline_ms: int  # the opening's reveal deadline, less what early closing saved
     elapsed_ms: int
     has_shard_test: bool = True  # `ScoringRules.min_excess` was set
     timeline_ms: dict[str, int] = {}  # `RoundDiagnostics.timeline_ms`
     evaluations_per_replay: float = 0.0  # at most
+    opening_commit_deadline_ms: int = 0
 
 
 class StageSeen(_Event, frozen=True):

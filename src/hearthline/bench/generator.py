@@ -3,7 +3,7 @@
 import asyncio
 import secrets
 import time
-from collections.abc import Iterator, Sequence
+from collections.abc import AsyncIterator, Iterator, Sequence
 from contextlib import AsyncExitStack
 from dataclasses import replace
 from functools import partial
@@ -31,7 +31,7 @@ from hearthline.bench.workers.behavior import (
 from hearthline.bench.workload import estimate_update_count, list_behaviors
 from hearthline.client.accounts import fetch_optional
 from hearthline.client.assets import AssetCache
-from hearthline.client.models import ModelFollower
+from hearthline.client.models import HeldModel, ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.memory import keep_freed_memory, release_freed_memory
@@ -46,9 +46,13 @@ from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import Phase, RoundOpening
 from hearthline.protocol.training.procedure import ScheduleState
 from hearthline.protocol.training.schedule import compute_procedure
+from hearthline.timing import POLL_INTERVAL_S
 
 _PAST_ROUND_COUNT = 2
 _PAST_UPDATE_COUNT = 8
+
+_Reservations = dict[HostedWorker, asyncio.Task[Seed | None]]
+_Commits = dict[PublicKey, asyncio.Task[Receipt | None]]
 
 
 async def run_generator(context: MachineContext, generator_index: int) -> None:
@@ -75,8 +79,7 @@ async def run_generator(context: MachineContext, generator_index: int) -> None:
         adapter = await assets.fetch_adapter(genesis.initial_model)
         estimate_ms = await asyncio.to_thread(generator.estimate_training_ms, adapter)
         write_atomically(context.get_estimate_path(generator_index), b"%d" % estimate_ms)
-        for round_number in range(1, context.plan.scenario.rounds + 1):
-            await generator.run_round(round_number)
+        await generator.run_rounds()
         await asyncio.sleep(context.check_delay_s)
         await generator.record_balances()
 
@@ -107,7 +110,10 @@ class LoadGenerator:
         behaviors = list_behaviors(plan.scenario)
         create_worker = partial(HostedWorker, context, watcher, self._recorder)
         self._workers = [create_worker(sessions[i], i, behaviors[i]) for i in sessions]
-        self._models = ModelFollower(self._workers[0].home, self._spec)
+        self._model_owner = self._workers[0]  # whose home serves the model for training
+        self._models = ModelFollower(self._model_owner.home, self._spec)
+        self._round_tasks: dict[HostedWorker, asyncio.Task[None]] = {}  # each key's latest
+        self._header_reads: set[HeaderRead] = set()
 
     async def connect_homes(self) -> None:
         """Connect one key at a time, so that the others do not distort its latencies."""
@@ -131,57 +137,75 @@ class LoadGenerator:
         update_count = estimate_update_count([worker.behavior for worker in self._workers])
         return round(1000 * (shared_s + update_s * update_count))
 
-    async def run_round(self, round_number: int) -> None:
-        """Take every key through one round."""
-        await self._watcher.wait_for_phase(round_number, Phase.COMMIT)
-        opening = await self._watcher.coordinator.get_opening(round_number)
-        shard_seeds = await self._reserve_slots(opening)
-        workers = {worker.key: worker for worker in self._workers}
-        context = await self._build_behavior_context(opening, shard_seeds)
-        submissions = self._generate_submissions(context)
-        window_ms = opening.parameters.reveal_window_ms
-        lead_times_ms = compute_reveal_schedule(self._plan, round_number, window_ms)
-        commits: dict[PublicKey, asyncio.Task[Receipt | None]] = {}
-        header_reads: set[HeaderRead] = set()
-        held_model = await self._models.fetch_velocity(opening)  # shared, to save memory
-
-        async def finish_round(
-            worker: HostedWorker, submission_plan: SubmissionPlan | None
-        ) -> None:
-            models = None
-            if worker is self._workers[0]:
-                models = self._models
-            elif self._plan.scenario.fetch_model_per_key:
-                models = ModelFollower(worker.home, self._spec, held_model)
-            if submission_plan and await commits[worker.key]:
-                await worker.send_reveal(submission_plan, int(lead_times_ms[worker.index]))
-            await worker.home.wait_for_commit_close(round_number)
-            statement, fetch = await fetch_final_round(
-                self._watcher, self._context.machine_index, worker.home, models, opening, worker.key
-            )
-            del models  # the next key reuses its pages, whose faults cost more than the model
-            header_reads.add(await worker.record_round(opening, statement, fetch))
-
+    async def run_rounds(self) -> None:
+        """Take every key through every round. A key that falls behind delays no other."""
         async with asyncio.TaskGroup() as tasks:
-            tasks.create_task(record_stages(self._watcher, self._recorder, opening))
-            victim = None
-            while not self._watcher.has_reached(round_number, Phase.REVEAL) and (
+            for round_number in range(1, self._plan.scenario.rounds + 1):
+                await self._watcher.wait_for_phase(round_number, Phase.COMMIT)
+                opening = await self._watcher.coordinator.get_opening(round_number)
+                tasks.create_task(record_stages(self._watcher, self._recorder, opening))
+                await self._start_round(tasks, opening)
+                await asyncio.to_thread(release_freed_memory)
+
+    async def _start_round(self, tasks: asyncio.TaskGroup, opening: RoundOpening) -> None:
+        """Train the keys that get a slot, and give each key a task for the rest of its round."""
+        number, window_ms = opening.round_number, opening.parameters.reveal_window_ms
+        lead_times_ms = compute_reveal_schedule(self._plan, number, window_ms)
+        reservations = {
+            worker: tasks.create_task(
+                self._reserve_slot(worker, opening, self._round_tasks.get(worker))
+            )
+            for worker in self._workers
+        }
+        commits: _Commits = {}
+        context = held_model = victim = None
+
+        async def finish_round(worker: HostedWorker, plan: SubmissionPlan | None) -> None:
+            models = self._models if worker is self._model_owner else None
+            if plan is None and await reservations[worker]:
+                worker.record_missing_commit(number, NOT_TRAINED)
+            elif plan and await commits[worker.key]:
+                await worker.send_reveal(plan, int(lead_times_ms[worker.index]))
+            await self._fetch_result(worker, opening, models, held_model)
+
+        idle_workers = set(self._workers)
+        async for shard_seeds in self._iterate_slots(opening, reservations):
+            if context is None:
+                self._replace_delayed_model_owner(reservations)
+                context = await self._build_behavior_context(opening)
+                held_model = await self._models.fetch_velocity(opening)  # shared, to save memory
+            workers = {worker.key: worker for worker in self._workers}
+            submissions = self._generate_submissions(replace(context, shard_seeds=shard_seeds))
+            while not self._watcher.has_reached(number, Phase.REVEAL) and (
                 submission := await asyncio.to_thread(next, submissions, None)
             ):
-                worker = workers[submission.key]
-                submission_plan = self._plan_submission(worker, opening, submission, victim)
-                victim = submission_plan if worker.behavior == HONEST else victim
+                idle_workers.remove(worker := workers[submission.key])
+                plan = self._plan_submission(worker, opening, submission, victim)
+                victim = plan if worker.behavior == HONEST else victim
                 predecessor = commits.get(submission.commit_after or "")
-                commit = self._send_commit(worker, submission, submission_plan, predecessor)
+                commit = self._send_commit(worker, submission, plan, predecessor)
                 commits[worker.key] = tasks.create_task(commit)
-                tasks.create_task(finish_round(worker, submission_plan))
-            for worker in [workers[key] for key in workers.keys() - commits.keys()]:
-                if worker.key in shard_seeds:
-                    worker.record_missing_commit(round_number, NOT_TRAINED)
-                tasks.create_task(finish_round(worker, None))
-            del context, submissions
-            await asyncio.to_thread(release_freed_memory)
-        for header_read in header_reads:
+                self._round_tasks[worker] = tasks.create_task(finish_round(worker, plan))
+        for worker in idle_workers:
+            self._round_tasks[worker] = tasks.create_task(finish_round(worker, None))
+
+    async def _fetch_result(
+        self,
+        worker: HostedWorker,
+        opening: RoundOpening,
+        models: ModelFollower | None,
+        held_model: HeldModel | None,
+    ) -> None:
+        if models is None and self._plan.scenario.fetch_model_per_key:
+            models = ModelFollower(worker.home, self._spec, held_model)
+        await worker.home.wait_for_commit_close(opening.round_number)
+        statement, fetch = await fetch_final_round(
+            self._watcher, self._context.machine_index, worker.home, models, opening, worker.key
+        )
+        del models  # the next key reuses its pages, whose faults cost more than the model
+        header_read = await worker.record_round(opening, statement, fetch)
+        if header_read not in self._header_reads:
+            self._header_reads.add(header_read)
             self._recorder.record_event(header_read)
 
     async def record_balances(self) -> None:
@@ -192,14 +216,39 @@ class LoadGenerator:
     def _has_attackers(self) -> bool:
         return any(_get_training_behavior(worker) != HONEST for worker in self._workers)
 
-    async def _reserve_slots(self, opening: RoundOpening) -> dict[PublicKey, Seed]:
-        requests = (worker.reserve_slot(opening) for worker in self._workers)
-        seeds = zip(self._workers, await asyncio.gather(*requests), strict=True)
-        return {worker.key: seed for worker, seed in seeds if seed is not None}
+    async def _reserve_slot(
+        self, worker: HostedWorker, opening: RoundOpening, previous_round: asyncio.Task[None] | None
+    ) -> Seed | None:
+        if previous_round is not None:
+            await previous_round
+        return await worker.reserve_slot(opening)
 
-    async def _build_behavior_context(
-        self, opening: RoundOpening, shard_seeds: dict[PublicKey, Seed]
-    ) -> BehaviorContext:
+    async def _iterate_slots(
+        self, opening: RoundOpening, reservations: _Reservations
+    ) -> AsyncIterator[dict[PublicKey, Seed]]:
+        """Yield the shard seeds that the draw brings, and then later ones until the commits close.
+
+        Attackers share work among the keys of one batch, so the first one waits for the draw.
+        """
+        watcher, parameters, pending = self._watcher, opening.parameters, dict(reservations)
+        margin_ms = min(parameters.failover_ms, parameters.commit_window_ms // 4)
+        end_s = watcher.convert_to_local_s(opening.deadlines.draw_deadline_ms + margin_ms)
+        await asyncio.wait(pending.values(), timeout=max(0, end_s - time.monotonic()))
+        while pending and not watcher.has_reached(opening.round_number, Phase.REVEAL):
+            ready_workers = [worker for worker, task in pending.items() if task.done()]
+            if not ready_workers:
+                await asyncio.sleep(POLL_INTERVAL_S)
+                continue
+            seeds = {worker.key: pending.pop(worker).result() for worker in ready_workers}
+            yield {key: seed for key, seed in seeds.items() if seed is not None}
+
+    def _replace_delayed_model_owner(self, reservations: _Reservations) -> None:
+        if not reservations[self._model_owner].done():
+            self._model_owner = next(worker for worker, task in reservations.items() if task.done())
+            held_model = self._models.held_model
+            self._models = ModelFollower(self._model_owner.home, self._spec, held_model)
+
+    async def _build_behavior_context(self, opening: RoundOpening) -> BehaviorContext:
         if self._previous_adapter is not None and self._has_attackers():
             updates = await self._fetch_public_updates(opening.round_number - 1)
             self._past_rounds.append(PastRound(self._previous_adapter, updates))
@@ -215,7 +264,7 @@ class LoadGenerator:
             velocity=await self._assets.fetch_velocity(velocity_blob),
             read_rows=self._training_set.get_sequences,
             keys=(),
-            shard_seeds=shard_seeds,
+            shard_seeds={},
             rng=self._plan.create_rng("behavior", self._index, opening.round_number),
             sequence_count=opening.procedure.shard_sequence_count,
             history=self._past_rounds,

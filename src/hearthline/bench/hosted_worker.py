@@ -58,6 +58,9 @@ class HostedWorker:
         self._previous_keys: list[PublicKey] = []  # whose rewards may still be pending
         self._context = context
         self._late_pool_ms: int | None = None  # `RevealAttempt.late_pool_ms` of the latest reveal
+        self._has_slot = False
+        self._reservation_lead_ms = 0
+        self._computation_ms = 0  # of the latest model
         self._watcher = watcher
         self._recorder = recorder
         self._session = session
@@ -76,17 +79,32 @@ class HostedWorker:
             self.signing_key = self._context.plan.derive_key(*labels)
             self.key = get_public_key(self.signing_key)
         pool_id = self._context.pool.pool_id
+        parameters, self._has_slot = opening.parameters, False
+        cutoff_ms = parameters.commit_window_ms * parameters.draw_percent // 100
+        self._reservation_lead_ms = cutoff_ms - self._computation_ms
         await self.connect_home()
         try:
-            return await reserve_slot(self.home, self.signing_key, pool_id, opening)
+            seed = await reserve_slot(self.home, self.signing_key, pool_id, opening)
         except RefusedError as error:
             self.record_missing_commit(opening.round_number, error.code)
             return None
+        self._has_slot = True
+        return seed
 
     def record_missing_commit(self, round_number: int, outcome: str) -> None:
         """Record that the key sends no commit in the round."""
-        attempt = CommitAttempt(round_number, self.index, self.behavior, self.behavior, outcome)
-        self._recorder.record_event(attempt)
+        self._recorder.record_event(self._build_attempt(round_number, self.behavior, outcome))
+
+    def _build_attempt(self, round_number: int, label: str, outcome: str) -> CommitAttempt:
+        return CommitAttempt(
+            round_number,
+            self.index,
+            self.behavior,
+            label,
+            outcome,
+            has_slot=self._has_slot,
+            reservation_lead_ms=self._reservation_lead_ms,
+        )
 
     async def send_commit(self, submission_plan: SubmissionPlan, label: str) -> Receipt | None:
         """Commit, and return the receipt unless the pool refused."""
@@ -97,21 +115,18 @@ class HostedWorker:
         status, start_s = self._watcher.status, time.monotonic()
         parameters = submission_plan.opening.parameters
         margin_ms = compute_retry_margin_ms(parameters, parameters.commit_window_ms)
-        retry_end_pool_ms = self.home.get_pool_time_ms() + margin_ms
+        start_pool_ms = self.home.get_pool_time_ms()
         outcome, receipt = await self._send_request(round_number, self.home.submit_commit(commit))
         self._recorder.record_event(
-            CommitAttempt(
-                round_number,
-                self.index,
-                self.behavior,
-                label,
-                outcome,
+            msgspec.structs.replace(
+                self._build_attempt(round_number, label, outcome),
                 commitment=shorten_digest(commit.body.commitment),
                 is_valid=submission_plan.is_commit_signed,
                 sent_pool_ms=status.now_ms,
                 latency_ms=_measure_elapsed_ms(start_s),
                 update_index=receipt.update_index if receipt else None,
-                retry_end_pool_ms=retry_end_pool_ms,
+                retry_end_pool_ms=start_pool_ms + margin_ms,
+                start_pool_ms=start_pool_ms,
             )
         )
         return receipt
@@ -132,7 +147,7 @@ class HostedWorker:
             scheduled_pool_ms = watcher.status.now_ms
         scheduled_s = watcher.convert_to_local_s(scheduled_pool_ms)
         await asyncio.sleep(scheduled_s - time.monotonic())
-        lag_ms = _measure_elapsed_ms(scheduled_s)
+        lag_ms, sent_pool_ms = _measure_elapsed_ms(scheduled_s), watcher.status.now_ms
         upload = self.home.create_upload(reveal, data)
         if timely_byte_count is None:
             request = self.home.run_upload(upload)
@@ -157,6 +172,8 @@ class HostedWorker:
                 stages_ms=upload.stages_ms if is_traced else {},
                 trace=upload.trace if is_traced else [],
                 first_node=upload.trace[0].split()[1] if upload.trace else "",
+                sent_pool_ms=sent_pool_ms,
+                lead_ms=0 if is_over else lead_time_ms - lag_ms,
             )
         )
 
@@ -166,6 +183,9 @@ class HostedWorker:
         """Wait for the next opening, and record the key's `statement` and `fetch`."""
         header = statement.header
         assert header is not None
+        self._computation_ms = 0
+        if fetch.model_ms is not None and not fetch.is_model_downloaded:
+            self._computation_ms = fetch.model_ms - fetch.result_ms
         opening_ms = await self._fetch_next_opening(opening)
         for key in self._previous_keys:
             transfers = (await self.home.wait_for_statement(header.round_number, key)).transfers

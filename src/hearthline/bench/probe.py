@@ -19,10 +19,12 @@ from hearthline.client.home import HomeClient
 from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.pool.config import CoordinatorConfig
-from hearthline.protocol.committees.costs import count_replay_tokens
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase, RoundDiagnostics, Status, compute_header_digest
 from hearthline.timing import POLL_INTERVAL_S, REQUEST_TIMEOUT_S
+
+# A backward pass costs two forward passes, and a replay also reads up to a shard of public rows.
+_REPLAY_PASS_COUNT = 3 * 2
 
 
 class _Summary(msgspec.Struct):
@@ -89,13 +91,17 @@ async def _measure_finality(
     recorder.record_event(fetch)
     await stages
     rules = (await watcher.coordinator.get_challenge(round_number)).rules
-    deadline_ms = opening.deadlines.reveal_deadline_ms
     summary = await watcher.coordinator.send_request(f"/v1/rounds/{round_number}/summary", _Summary)
-    has_shard_test, timeline_ms = rules.min_excess is not None, summary.diagnostics.timeline_ms
-    spec = context.pool.genesis.model
-    # A replay also reads its round's public rows, which are at most one shard.
-    replay_cost = count_replay_tokens(spec, 2 * rules.shard_sequence_count) / spec.batch_token_count
-    return FinalRound(header, deadline_ms, elapsed_ms, has_shard_test, timeline_ms, replay_cost)
+    shard_size = context.pool.config.parameters.training.shard_sequence_count
+    return FinalRound(
+        header,
+        watcher.get_deadline_ms(opening),
+        elapsed_ms,
+        rules.min_excess is not None,
+        summary.diagnostics.timeline_ms,
+        _REPLAY_PASS_COUNT * shard_size / context.pool.genesis.model.batch_sequence_count,
+        opening.deadlines.commit_deadline_ms,
+    )
 
 
 @dataclass

@@ -28,6 +28,7 @@ def summarize_statement(
         zero_reason=result.zero_reason,
         weight=result.weight,
         reward=result.reward,
+        deferred_reward=result.deferred_reward,
         deferral_reason=result.deferral_reason,
         no_weight_reason=result.no_weight_reason,
         is_vetted=result.standing.is_vetted,

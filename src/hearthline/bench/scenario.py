@@ -208,7 +208,6 @@ class Scenario(_Section, frozen=True, kw_only=True):
         fields["stake_delay_rounds"] = 0  # a fresh coalition is drawn in the next round
         fields["quorum_size"] = min(fields["quorum_size"], self.validators // 2 + 1)
         fields["max_rounds"] = self.rounds  # which the held-out data must last
-        fields["early_close_ms"] = 0  # reveals and faults are timed by the published deadlines
         fields["plateau_rounds"] = 0  # every round has the scenario's load
         for name, value in self.parameters.items():
             is_table = isinstance(value, dict) and isinstance(fields.get(name), dict)

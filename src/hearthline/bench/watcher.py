@@ -46,6 +46,7 @@ class PoolWatcher:
         self._status_client = status_client
         self._changed = Notifier()
         self._clock_origins_s: dict[int, float] = {}  # local time of pool time 0, by round
+        self._deadlines_ms: dict[int, int] = {}  # by round
 
     def has_reached(self, round_number: int, phase: Phase) -> bool:
         """Return whether the pool is in `phase` of the round, or past it."""
@@ -56,14 +57,27 @@ class PoolWatcher:
         """Return the value of `time.monotonic()` at `pool_time_ms`."""
         return time.monotonic() + (pool_time_ms - self._status_client.get_pool_time_ms()) / 1000
 
-    def measure_since_deadline_ms(self, opening: RoundOpening) -> int:
-        """Return the time since the reveal deadline that `opening` published.
+    def measure_time_ms(self, round_number: int) -> int:
+        """Return the pool time, or what the local clock has counted in the round if that is more.
 
-        Pool time stops while all coordinators are down, so the local clock counts if it says more.
+        Pool time stops while all coordinators are down.
         """
-        origin_s = self._clock_origins_s.get(opening.round_number, math.inf)
-        origin_s = min(origin_s, self.convert_to_local_s(0))
-        return round((time.monotonic() - origin_s) * 1000) - opening.deadlines.reveal_deadline_ms
+        origin_s = self._clock_origins_s.get(round_number, math.inf)
+        return round((time.monotonic() - min(origin_s, self.convert_to_local_s(0))) * 1000)
+
+    def measure_since_deadline_ms(self, opening: RoundOpening) -> int:
+        """Return the time since `get_deadline_ms(opening)`."""
+        return self.measure_time_ms(opening.round_number) - self.get_deadline_ms(opening)
+
+    def get_deadline_ms(self, opening: RoundOpening) -> int:
+        """Return the reveal deadline of `opening`, less the time that early closing has saved."""
+        deadline_ms = opening.deadlines.reveal_deadline_ms
+        return min(deadline_ms, self._deadlines_ms.get(opening.round_number, deadline_ms))
+
+    def record_deadline(self, round_number: int, deadline_ms: int) -> None:
+        """Record a reveal deadline without its extensions. Early closing only lowers it."""
+        known_ms = self._deadlines_ms.get(round_number, deadline_ms)
+        self._deadlines_ms[round_number] = min(known_ms, deadline_ms)
 
     async def wait_until(self, condition: Callable[[], bool]) -> None:
         """Wait for a status after which `condition` holds."""
@@ -94,6 +108,10 @@ class PoolWatcher:
         status = await self._status_client.get_status(after_version)
         previous, self.status = self.status, status
         self._clock_origins_s.setdefault(status.round_number, self.convert_to_local_s(0))
+        if status.phase is not Phase.FINAL:
+            self.record_deadline(
+                status.round_number, status.reveal_deadline_ms - status.extension_ms
+            )
         if status.version != previous.version:
             self._changed.notify_all()
         await self.storage.follow_status(status, self.coordinator)
