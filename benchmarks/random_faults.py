@@ -14,6 +14,7 @@ from functools import partial
 from pathlib import Path
 
 from devtools.faults.scenarios import (
+    FIRST_SETTINGS_SEED,
     check_early_commits,
     check_early_reveals,
     check_round_progress,
@@ -44,6 +45,11 @@ def run_seed(output_directory: Path, seed: int) -> dict:
         result["violations"] += check_round_progress(history) + check_early_reveals(history)
         result["violations"] += check_early_commits(history)
         result["accepted_counts"] = [header.accepted_count for header in headers]
+        result["extensions"] = Counter(item.cause for one in headers for item in one.extensions)
+        result["early_close_count"] = sum(
+            final.header.deadlines.commit_deadline_ms < final.opening_commit_deadline_ms
+            for final in history.final_rounds.values()
+        )
         faults = history.select_events(FaultInjected)
         result["faults"] = Counter(f"{item.node.split('-')[0]} {item.action}" for item in faults)
         result["commits"] = Counter(
@@ -64,7 +70,7 @@ def run_seed(output_directory: Path, seed: int) -> dict:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("output", type=Path)
-    parser.add_argument("--first-seed", type=int, default=0)
+    parser.add_argument("--first-seed", type=int, default=FIRST_SETTINGS_SEED)
     parser.add_argument("--runs", type=int, default=200)
     parser.add_argument("--jobs", type=int, default=2, help="concurrent runs")
     options = parser.parse_args()

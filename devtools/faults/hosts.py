@@ -19,12 +19,14 @@ from contextlib import (
 )
 from pathlib import Path
 from typing import Any, get_args
+from unittest import mock
 
 import msgspec
 
 from devtools.faults.disk import VirtualDisk
 from devtools.faults.namespaces import advance_monotonic_clock, enter_namespace, isolate_thread
-from devtools.faults.network import Direction, Link, VirtualNetwork
+from devtools.faults.network import CLIENTS, Direction, Link, VirtualNetwork
+from devtools.faults.object_store import CREDENTIALS, run_object_store
 from devtools.faults.pool_operator import PoolOperator
 from devtools.faults.scenarios import REPLACEMENTS
 from devtools.faults.sites import Sites
@@ -398,3 +400,18 @@ def open_virtual_hosts(context: MachineContext) -> Iterator[MachineNodes]:
     """Yield the nodes of a run. This is the `launcher` of a scenario with host faults."""
     with isolate_thread(), VirtualHostNodes(context) as nodes:
         yield nodes
+
+
+@contextmanager
+def open_hosts_with_bucket(context: MachineContext) -> Iterator[MachineNodes]:
+    """Like `open_virtual_hosts`, with an object store on the clients' host."""
+    with (
+        mock.patch.dict(os.environ, CREDENTIALS),
+        isolate_thread(),
+        VirtualHostNodes(context) as nodes,
+    ):
+        address = str(nodes.network.get_address(CLIENTS))
+        with run_object_store(context.data_directory / "bucket", address) as (_, object_store):
+            config = msgspec.structs.replace(nodes.pool.config, object_store=object_store)
+            PoolOperator(nodes.pool).write_config(config)
+            yield nodes

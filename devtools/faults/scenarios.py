@@ -20,20 +20,25 @@ from hearthline.bench.scenario import (
     PlacementOptions,
     RateAction,
     Scenario,
+    SiteAction,
     is_host_fault,
 )
 from hearthline.bench.tampering import TAMPERINGS
+from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
 
 # Lower seeds keep the schedules with which their results were recorded.
 FIRST_EXTENDED_SEED = 100_000
 FIRST_SLOW_SEED = 200_000
 FIRST_LARGE_SEED = 300_000
+FIRST_SETTINGS_SEED = 400_000
 REPLACEMENTS: tuple[Action, ...] = ("replace_host", "migrate_storage")
 
 _VIRTUAL_HOST_LAUNCHER = "devtools.faults.hosts:open_virtual_hosts"
+_BUCKET_LAUNCHER = "devtools.faults.hosts:open_hosts_with_bucket"
 _FAULT_ROUND_COUNT = 3  # one more round follows, which needs the pool to have recovered
 _STORAGE_COUNT = 4
+_LARGE_STORAGE_COUNT = 7  # more than the five hosts that an upload of the log archive lists
 _VALIDATOR_COUNT = 5
 _DURATION_RANGE_S = (0.2, 6.0)
 _NETWORK_ACTIONS: tuple[Action, ...] = (
@@ -170,6 +175,8 @@ def is_sent_by_send_by(history: History, reveal: RevealAttempt) -> bool:
     """Return whether `reveal` started by the send-by time that the reveal window opened with."""
     if (final := history.final_rounds.get(reveal.round_number)) is None:
         return False
+    if reveal.lead_ms >= history.plan.scenario.build_parameters().failover_ms:
+        return True  # an early close moves the send-by time in the header
     extensions = [item for item in final.header.extensions if item.phase is Phase.REVEAL]
     send_by_ms = final.header.deadlines.send_by_ms - sum(item.duration_ms for item in extensions)
     return reveal.scheduled_pool_ms + reveal.lag_ms <= send_by_ms
@@ -181,7 +188,8 @@ def is_commit_early(history: History, commit: CommitAttempt) -> bool:
     return (
         final is not None
         and commit.retry_end_pool_ms is not None
-        and commit.retry_end_pool_ms <= final.header.deadlines.commit_deadline_ms
+        and commit.retry_end_pool_ms
+        <= max(final.header.deadlines.commit_deadline_ms, final.opening_commit_deadline_ms)
     )
 
 
@@ -218,6 +226,7 @@ def draw_scenario(seed: int) -> Scenario:
     Disks are lost within the pool's assumptions: once per run for a minority of coordinators, and
     once for one storage node. From `FIRST_EXTENDED_SEED` on, there are further kinds of fault,
     from `FIRST_SLOW_SEED` on, slow links and disks, and from `FIRST_LARGE_SEED` on, large updates.
+    From `FIRST_SETTINGS_SEED` on, the pool's settings are drawn too.
     """
     rng = random.Random(seed)
     coordinator_count = rng.choices(get_args(CoordinatorCount), weights=(1, 5, 4))[0]
@@ -237,11 +246,81 @@ def draw_scenario(seed: int) -> Scenario:
                 steps = _extend_fault_group(rng, steps)
             if seed >= FIRST_SLOW_SEED:
                 steps = _slow_fault_group(rng, steps)
-            anchor: Anchor = rng.choice([*_OFFSET_RANGES_S, "reveal_deadline"])
-            offset_s = rng.uniform(*_OFFSET_RANGES_S[anchor])
-            faults += schedule_fault_group(steps, round_number, anchor, offset_s)
+            faults += schedule_fault_group(steps, round_number, *_draw_moment(rng))
     scenario = build_fault_scenario(faults, coordinator_count, seed)
+    if seed >= FIRST_SETTINGS_SEED:
+        return _draw_settings(rng, _add_pool_wide_fault(rng, _draw_hosts(rng, scenario)))
     return enlarge_updates(scenario) if seed >= FIRST_LARGE_SEED else scenario
+
+
+def _draw_hosts(rng: random.Random, scenario: Scenario) -> Scenario:
+    """Give half of the pools more storage hosts, and half of the replicated ones three sites."""
+    count = rng.choice([_STORAGE_COUNT, _LARGE_STORAGE_COUNT])
+    indexes = rng.sample(range(count), _STORAGE_COUNT)
+    names = {f"storage-{old}": f"storage-{new}" for old, new in enumerate(indexes)}
+    return replace(
+        scenario,
+        storage_nodes=count,
+        sites=rng.choice([1, 3]) if scenario.coordinators > 1 else 1,
+        launcher=rng.choice([_VIRTUAL_HOST_LAUNCHER, _BUCKET_LAUNCHER]),
+        faults=tuple(
+            replace(fault, target=names.get(fault.target, fault.target))
+            for fault in scenario.faults
+        ),
+    )
+
+
+def _add_pool_wide_fault(rng: random.Random, scenario: Scenario) -> Scenario:
+    """Add a round with a fault of a site, or with a rolling restart."""
+    site_actions = get_args(SiteAction) if scenario.sites > 1 else ()
+    action = rng.choice([*site_actions, "rolling_restart"])
+    target = f"coordinator-{rng.randrange(scenario.coordinators)}"
+    step = Step(action, target, rng.uniform(_DURATION_RANGE_S[0], _MAX_EXTENDED_DURATION_S))
+    faults = schedule_fault_group([step], scenario.rounds, *_draw_moment(rng))
+    return replace(scenario, faults=(*scenario.faults, *faults), rounds=scenario.rounds + 1)
+
+
+def _draw_settings(rng: random.Random, scenario: Scenario) -> Scenario:
+    """Draw the settings that interact, and add the rounds in which storage must catch up."""
+    if rng.random() < 0.25:
+        scenario = enlarge_updates(scenario)
+        scenario = replace(scenario, init=scenario.init | {"rank": 1024})  # over 4 MiB
+    parameters = scenario.parameters | {"retention_rounds": rng.choice([0, 2])}
+    if rng.random() < 0.25:
+        parameters["training"] = {"mode": "open"}
+    elif rng.random() < 0.5:  # the sample's replays then outlast a short commit window
+        parameters["sequence_replay_us"] = 300_000 if "rank" in scenario.init else 60_000
+        scenario = replace(scenario, vetted=True)
+    scenario = replace(scenario, parameters=parameters)
+    if rng.random() < 0.5:
+        return replace(_close_windows_early(rng, scenario), rounds=scenario.rounds + 2)
+    return replace(scenario, rounds=scenario.rounds + 6)
+
+
+def _close_windows_early(rng: random.Random, scenario: Scenario) -> Scenario:
+    """Return `scenario` with the default commit window, and with keys that all deliver early."""
+    window_s = 24.0  # without a burst, the last quarter has no reveal, and contains send-by
+    faults, offsets_s = [], dict[tuple[int, float], float]()
+    for fault in scenario.faults:
+        if fault.anchor == "reveal_deadline":  # move each group to where the reveals are
+            moment = (fault.round_number, fault.offset_s)
+            offsets_s.setdefault(moment, -rng.uniform(window_s / 4, window_s / 2))
+            faults.append(replace(fault, offset_s=offsets_s[moment]))
+        else:
+            faults.append(fault)
+    return replace(
+        scenario,
+        commit_window_s=Parameters().commit_window_ms / 1000,
+        reveal_window_s=window_s,
+        burst=0.0,
+        attackers=0.0,  # a key that never delivers keeps a window open
+        faults=tuple(faults),
+    )
+
+
+def _draw_moment(rng: random.Random) -> tuple[Anchor, float]:
+    anchor: Anchor = rng.choice([*_OFFSET_RANGES_S, "reveal_deadline"])
+    return anchor, rng.uniform(*_OFFSET_RANGES_S[anchor])
 
 
 def _extend_fault_group(rng: random.Random, steps: list[Step]) -> list[Step]:

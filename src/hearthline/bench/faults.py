@@ -1,6 +1,8 @@
 """Fault schedules. Every machine computes the same one and applies it to its own nodes."""
 
 import asyncio
+import math
+import time
 from collections.abc import Iterator
 from contextlib import suppress
 from pathlib import Path
@@ -8,14 +10,20 @@ from pathlib import Path
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.bench.convergence import check_convergence
-from hearthline.bench.events import FaultInjected
+from hearthline.bench.convergence import check_convergence, check_copies
+from hearthline.bench.events import Failure, FaultInjected
 from hearthline.bench.history import Recorder
 from hearthline.bench.nodes import MachineNodes
 from hearthline.bench.plan import MachineContext, RunPlan
 from hearthline.bench.scenario import LEADER, Anchor, Fault
 from hearthline.bench.schedule import compute_last_send_margin_ms
-from hearthline.bench.timing import ISOLATION_DELAY_S, MAX_CLOCK_SKEW_MS, MAX_FAULT_OVERTIME_S
+from hearthline.bench.timing import (
+    COPY_CHECK_TIMEOUT_S,
+    ISOLATION_DELAY_S,
+    MAX_CLOCK_SKEW_MS,
+    MAX_FAULT_OVERTIME_S,
+    REPAIR_TIMEOUT_S,
+)
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.pool.config import PoolConfig
@@ -91,6 +99,10 @@ class FaultInjector:
         self._coordinator_names = [node.name for node in context.pool.config.coordinators]
         self._leader_lookups: dict[tuple[int, Anchor, float], asyncio.Task[str]] = {}
         self._unfinished_count = 0
+        self._fault_ends_s: list[float] = []  # infinite while a fault lasts
+        self._checks_storage = (
+            bool(context.plan.scenario.faults) and len(context.plan.machines) == 1
+        )
 
     async def run_fault(self, fault: Fault) -> None:
         """Wait for the moment of `fault`, then inject and undo it if its target runs here."""
@@ -101,22 +113,41 @@ class FaultInjector:
         await asyncio.sleep(fault.delay_s)
         is_over = self._watcher.has_reached(fault.round_number, Phase.FINAL)
         if name in self._nodes.names and not (is_over and fault.duration_s is None):
+            index = len(self._fault_ends_s)
+            self._fault_ends_s.append(math.inf)
             async with self._nodes.apply_fault(fault, name, disk_copies.get(name)):
                 now_ms = self._watcher.coordinator.get_pool_time_ms()
                 names = self._nodes.list_affected_nodes(fault.action, name)
                 event = FaultInjected(fault.round_number, fault.action, name, now_ms, names)
                 self._recorder.record_event(event)
                 await self._wait_for_end(fault)
+            self._fault_ends_s[index] = time.monotonic()
         self._unfinished_count -= 1
 
     async def check_recovery(self) -> None:
         """On a single machine, let the explicit faults end and check that the pool converges."""
-        plan = self._context.plan
-        if plan.scenario.faults and len(plan.machines) == 1:
+        if self._checks_storage:
             while self._unfinished_count:
                 await asyncio.sleep(POLL_INTERVAL_S)
             names = set(filter(self._nodes.is_running, self._nodes.names))
             await check_convergence(self._context, self._watcher.coordinator, names)
+
+    async def check_copies_between_rounds(self) -> None:
+        """Check that storage repairs, archives and deletes while the pool keeps running."""
+        final_times_s: list[float] = []
+        for number in range(1, self._context.plan.scenario.rounds if self._checks_storage else 0):
+            await self._watcher.wait_for_phase(number, Phase.FINAL)
+            final_times_s.append(time.monotonic())
+            due_s = time.monotonic() - REPAIR_TIMEOUT_S
+            last_round = sum(time_s <= due_s for time_s in final_times_s)
+            if not last_round or max(self._fault_ends_s, default=due_s) > due_s:
+                continue
+            names = set(filter(self._nodes.is_running, self._nodes.names))
+            problem = await check_copies(
+                self._context, self._watcher.coordinator, names, last_round, COPY_CHECK_TIMEOUT_S
+            )
+            if problem and max(self._fault_ends_s, default=due_s) <= due_s:
+                self._recorder.record_event(Failure(f"after round {number}, {problem}"))
 
     async def _copy_disks(self, fault: Fault) -> dict[str, Path]:
         """Copy the disk of each possible target when the round before that of `fault` opens."""

@@ -172,6 +172,7 @@ class _Machine:
             if fault.round_number > resumed_round_number
         ]
         coroutines += [self._replace_colluders(watcher), self._report_rounds(watcher)]
+        coroutines.append(injector.check_copies_between_rounds())
         config = self._context.pool.config
         coroutines += [
             sample_server(self._context, watcher, nodes[index].name, nodes[index].url)

@@ -5,6 +5,7 @@ import time
 
 import numpy as np
 
+from hearthline.bench.convergence import is_expired
 from hearthline.bench.events import Recomputation, ValidatorOutcome, Verification
 from hearthline.bench.history import Recorder
 from hearthline.bench.plan import MachineContext
@@ -40,23 +41,26 @@ async def run_verifier(context: MachineContext, round_number: int) -> None:
             recorder.record_event(
                 ValidatorOutcome(round_number, keys.index(result.key), *statement)
             )
+        parameters, rounds = context.pool.config.parameters, context.plan.scenario.rounds
+        has_updates = not is_expired(parameters, round_number, rounds)
         verification, recomputation = await asyncio.gather(
-            _verify_round(watcher, round_number),
-            _recompute_measurements(context, watcher, record.body),
+            _verify_round(watcher, round_number, has_updates),
+            _recompute_measurements(context, watcher, record.body, has_updates),
         )
         recorder.record_event(verification)
         recorder.record_event(recomputation)
 
 
-async def _verify_round(watcher: PoolWatcher, round_number: int) -> Verification:
+async def _verify_round(watcher: PoolWatcher, round_number: int, has_updates: bool) -> Verification:
     verifier = RoundVerifier(watcher.pool, watcher.coordinator, watcher.storage)
     start_s = time.monotonic()
-    problems = (await verifier.verify_round(round_number)).problems[:_MAX_PROBLEM_COUNT]
+    results = verifier.verify_range(round_number, round_number, checks_model=has_updates)
+    problems = [item async for result in results for item in result.problems][:_MAX_PROBLEM_COUNT]
     return Verification(round_number, problems, round(time.monotonic() - start_s, 1))
 
 
 async def _recompute_measurements(
-    context: MachineContext, watcher: PoolWatcher, body: RoundBody
+    context: MachineContext, watcher: PoolWatcher, body: RoundBody, has_updates: bool
 ) -> Recomputation:
     """Download `audit_fraction` of the updates, measure them, and compare with the record."""
     round_number, rules = body.opening.round_number, body.challenge.rules
@@ -64,7 +68,7 @@ async def _recompute_measurements(
     sample = [
         (result.commit, result.reveal, result.measurement, result.is_screened)
         for result in body.updates
-        if result.reveal and result.measurement
+        if has_updates and result.reveal and result.measurement
         if rng.random() < context.plan.scenario.audit_fraction
     ]
     if not sample:
