@@ -293,26 +293,24 @@ def _draw_settings(rng: random.Random, scenario: Scenario) -> Scenario:
         scenario = replace(scenario, vetted=True)
     scenario = replace(scenario, parameters=parameters)
     if rng.random() < 0.5:
-        return replace(_close_windows_early(rng, scenario), rounds=scenario.rounds + 2)
+        return replace(_close_windows_early(rng, scenario), rounds=scenario.rounds + 3)
     return replace(scenario, rounds=scenario.rounds + 6)
 
 
 def _close_windows_early(rng: random.Random, scenario: Scenario) -> Scenario:
     """Return `scenario` with the default commit window, and with keys that all deliver early."""
-    window_s = 24.0  # without a burst, the last quarter has no reveal, and contains send-by
     faults, offsets_s = [], dict[tuple[int, float], float]()
     for fault in scenario.faults:
         if fault.anchor == "reveal_deadline":  # move each group to where the reveals are
-            moment = (fault.round_number, fault.offset_s)
-            offsets_s.setdefault(moment, -rng.uniform(window_s / 4, window_s / 2))
-            faults.append(replace(fault, offset_s=offsets_s[moment]))
+            moment, window_s = (fault.round_number, fault.offset_s), scenario.reveal_window_s or 0
+            offset_s = offsets_s.setdefault(moment, rng.uniform(window_s * 3 / 4, window_s))
+            faults.append(replace(fault, anchor="commit_deadline", offset_s=offset_s))
         else:
             faults.append(fault)
     return replace(
         scenario,
         commit_window_s=Parameters().commit_window_ms / 1000,
-        reveal_window_s=window_s,
-        burst=0.0,
+        reveals_early=True,
         attackers=0.0,  # a key that never delivers keeps a window open
         faults=tuple(faults),
     )

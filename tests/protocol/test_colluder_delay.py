@@ -31,7 +31,9 @@ WORKERS = world.build_keys("worker", 20)
 def create_fitted_pool():
     """Return a pool whose announced replays fit the commit window, but no further ones a round."""
     training = TrainingConfig(shard_sequence_count=1024)
-    parameters = build_parameters(commit_window_ms=60_000, reveal_window_ms=6000, training=training)
+    # An early close would leave the rest of the commit window to further replays.
+    windows = {"commit_window_ms": 60_000, "reveal_window_ms": 6000, "early_close_ms": 0}
+    parameters = build_parameters(training=training, **windows)
     return SimulatedPool(40, parameters)
 
 

@@ -141,7 +141,11 @@ class HostedWorker:
         timely_byte_count, self._late_pool_ms = submission_plan.timely_byte_count, None
         if timely_byte_count is not None:
             lead_time_ms = compute_last_send_margin_ms(opening.parameters.reveal_window_ms)
-        scheduled_pool_ms = watcher.status.reveal_deadline_ms - lead_time_ms
+        end_ms = deadline_ms = watcher.status.reveal_deadline_ms
+        if self._context.plan.scenario.reveals_early and not submission_plan.is_reveal_late:
+            window_ms = opening.parameters.reveal_window_ms
+            end_ms = min(end_ms, watcher.status.commit_deadline_ms + window_ms)
+        scheduled_pool_ms = end_ms - lead_time_ms
         if is_over or (submission_plan.is_reveal_late and timely_byte_count is None):
             await self._wait_past_deadline(opening.round_number)
             scheduled_pool_ms = watcher.status.now_ms
@@ -173,7 +177,7 @@ class HostedWorker:
                 trace=upload.trace if is_traced else [],
                 first_node=upload.trace[0].split()[1] if upload.trace else "",
                 sent_pool_ms=sent_pool_ms,
-                lead_ms=0 if is_over else lead_time_ms - lag_ms,
+                lead_ms=0 if is_over else deadline_ms - scheduled_pool_ms - lag_ms,
             )
         )
 

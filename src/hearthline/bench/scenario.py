@@ -139,6 +139,7 @@ class Scenario(_Section, frozen=True, kw_only=True):
     attackers: Fraction = 0.0
     attacker_mix: dict[str, Annotated[float, Meta(gt=0)]] = msgspec.field(default_factory=dict)
     burst: Fraction = 0.7
+    reveals_early: bool = False  # within `reveal_window_s` of an early close of the commits
     colluding: Fraction = 0.0
     coalition: CoalitionOptions = msgspec.field(default_factory=CoalitionOptions)
     paused: Fraction = 0.0
