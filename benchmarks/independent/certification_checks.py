@@ -7,6 +7,7 @@ from benchmarks.independent import wire
 
 MAX_WEIGHT = 1023
 MAX_WEIGHTED_CREDIT_RATIO = 1.25  # to the reference's credit
+NORM_LIMIT_PERCENT = 125
 MIN_CONFIRMED_SHARE = 0.4
 FAILURE_EXTRA_LEAD = 3
 COLLUDING_SHARE, PAUSED_SHARE = 0.15, 0.05
@@ -160,20 +161,52 @@ def is_unreplayed_and_eligible(update):
     return update["standing"] == "eligible" and update["reveal"] and not update["replay"]
 
 
+def passes_shard_test(update, rules, min_excess):
+    """Return whether `update` has `min_excess`, scaled to its size and its sequence count."""
+    if min_excess is None:
+        return True
+    norm, _, divergence, excess, _ = update["measurement"]
+    count = update["commit"]["body"]["sequence_count"]
+    typical_count = rules["reference_sequence_count"]
+    squared_limit = max(
+        (min_excess * (norm * NORM_LIMIT_PERCENT // 100) // rules["max_update_norm"]) ** 2,
+        min_excess**2 * divergence // rules["max_divergence"],
+    )
+    limit = math.isqrt(squared_limit * typical_count // min(typical_count, count))
+    return excess >= max(limit, min_excess * 3 // 4) * typical_count // max(typical_count, count)
+
+
+def is_mergeable_without_replays(record, update):
+    """Open training merges what passes the tests, and a reference update that fails them."""
+    rules, limits = record["body"]["challenge"]["rules"], record["header"]["reference_limits"]
+    is_diverged = update["measurement"][2] > rules["max_divergence"]
+    if is_diverged or not passes_shard_test(update, rules, rules["min_excess"]):
+        return update["standing"] == "reference"
+    is_untested = rules["min_excess"] is None and limits
+    return not is_untested or passes_shard_test(update, rules, limits["min_weighted_excess"])
+
+
+def is_mergeable(record, update):
+    """Return whether the round must give weight to the credited `update` if it has a gain."""
+    if record["body"]["opening"]["procedure"]["mode"] == "open":
+        return is_mergeable_without_replays(record, update)
+    rules = record["body"]["challenge"]["rules"]
+    is_certified = not record["header"]["fallback_reason"]
+    if update["commit"]["body"]["sequence_count"] < rules["shard_sequence_count"]:
+        is_certified &= not rules.get("requires_partial_shard_replay")
+    return (
+        update["standing"] == "reference"
+        or update["replay"] in REPRODUCED
+        or (is_certified and is_unreplayed_and_eligible(update))
+    )
+
+
 def check_weights(history):
     check = history.check_promise
     for (number, _), update in history.results.items():
         record = history.records[number]
         rules = record["body"]["challenge"]["rules"]
-        is_certified = not record["header"]["fallback_reason"]
-        if update["commit"]["body"]["sequence_count"] < rules["shard_sequence_count"]:
-            is_certified &= not rules.get("requires_partial_shard_replay")
-        is_trusted = (
-            update["standing"] == "reference"
-            or update["replay"] in REPRODUCED
-            or (is_certified and is_unreplayed_and_eligible(update))
-        )
-        if not (is_trusted and update["credit"]):
+        if not (update["credit"] and is_mergeable(record, update)):
             description = "only reference, reproduced and certified updates have weight"
             check("certification", not update["weight"], description, number, update)
             continue
@@ -181,6 +214,8 @@ def check_weights(history):
         gain = max(0, gain) if abs(gain) >= margin else (gain + margin) ** 2 / (4 * margin)
         share = update["commit"]["body"]["sequence_count"] / rules["reference_sequence_count"]
         limit = MAX_WEIGHTED_CREDIT_RATIO * max(1, rules["reference_credit"])
+        if record["body"]["opening"]["procedure"]["mode"] == "open":
+            limit = rules["max_credit"]
         share, capped_gain = min(1, share), min(gain, limit)
         deduction = min(capped_gain, margin) * (1 - share) / 2  # of a partial shard
         expected = MAX_WEIGHT * share * (capped_gain - deduction) / limit

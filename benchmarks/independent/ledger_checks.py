@@ -6,9 +6,11 @@ from collections import Counter, defaultdict
 
 from benchmarks.independent import wire
 from benchmarks.independent.behaviors import BEHAVIORS, HONEST
+from benchmarks.independent.pay_checks import price_updates
 
 SUMMARY_FIELDS = ("number", "first_round", "last_round", "total_amount", "payment_count")
 SUMMARY_FIELDS += ("carried_amount", "is_paid", "root")
+NEGLIGIBLE_SHARE = 0.02  # of the awards; smaller losses are not refunded
 
 
 def check_ledger(history):
@@ -179,6 +181,41 @@ def check_refunds(history):
         max_amount = record["header"]["refunded_amount"] if has_lost_update else 0
         is_refunded = inputs["claim_amount"] <= max_amount
         check("vesting", is_refunded, "claim_amount is refunded, and follows a loss", number)
+        if not inputs["period_indexes"]:  # no forfeits are divided
+            is_exact = inputs["claim_amount"] == record["header"]["refunded_amount"]
+            check("vesting", is_exact, "claim_amount is the sum of the repriced claims", number)
+
+
+def check_repricing(history):
+    """After all audits, the remaining keys have what the rounds would have paid them alone."""
+    bodies = [record["body"] for record in history.records.values()]
+    transfers = [transfer for body in bodies for transfer in body["transfers"]]
+    updates = [update for body in bodies for update in body["updates"]]
+    open_amounts = Counter()
+    for update in updates:
+        open_amounts[update["commit"]["key"]] += update["deferred_reward"]
+    for transfer in transfers:
+        open_amounts[transfer["key"]] -= transfer["released"]
+    last_failures = {
+        audit["target"][1][0]: index
+        for index, body in enumerate(bodies)
+        for audit in body["audits"]
+        if not audit["is_passed"]
+    }
+    failed_keys = last_failures.keys()
+    has_open_claim = any(amount for key, amount in open_amounts.items() if key not in failed_keys)
+    has_open_claim |= any(
+        update["deferred_reward"] and last_failures.get(update["commit"]["key"], index) < index
+        for index, body in enumerate(bodies)
+        for update in body["updates"]
+    )
+    if has_open_claim:  # a round is repriced only when all its claims have ended
+        return
+    expected = sum(sum(price_updates(body, failed_keys)) for body in bodies)
+    vested = sum(transfer["vested"] for transfer in transfers)  # also of keys that failed later
+    # Forfeits and claims are refunded separately, and each can leave a negligible rest.
+    is_repriced = vested >= expected * (1 - 2 * NEGLIGIBLE_SHARE)
+    history.check_promise("vesting", is_repriced, "cheaters dilute no pay", vested, expected)
 
 
 def release_claims(history, updates, transfer):
@@ -267,4 +304,4 @@ def check_settlements(history, totals):
     return paid_amounts
 
 
-CHECKS = (check_ledger, check_claims, check_refunds)
+CHECKS = (check_ledger, check_claims, check_refunds, check_repricing)

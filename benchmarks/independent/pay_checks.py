@@ -1,5 +1,6 @@
 """Checks pay against what each simulated worker really did, and gains against PEFT."""
 
+import statistics
 from collections import Counter, defaultdict
 
 import numpy as np
@@ -11,7 +12,9 @@ from benchmarks.independent import wire
 from benchmarks.independent.behaviors import BEHAVIORS, COPY, FORGED, HONEST, MIXED, NOISE, REFUSED
 
 GAIN_TOLERANCE = 0.02  # of the reference's gain; the pooled gradient is rounded to int16
-PARTIAL_PAY_FACTOR = 0.9
+PARTIAL_PAY_PERCENT = 90
+MIN_MEDIAN_KEY_COUNT = 3
+TIER_COUNT = 4
 
 
 def check_pay(history):
@@ -121,67 +124,75 @@ def check_gains(history):
             )
 
 
-def check_credits(history):
-    for record in history.records.values():
-        credited = [item for item in record["body"]["updates"] if item["credit"]]
-        pending = [item for item in credited if not item["deferral_reason"]]
-        check_rewards(history, pending, record["body"]["opening"])
-        check_deferred_rewards(history, credited, pending, record["body"]["opening"])
+def get_tier(update):
+    """Return 0 for pending pay, and 1 to 3 for a vetted key's, an untested and a suspect claim."""
+    if not update["deferral_reason"]:
+        return 0
+    if update["standing"] != "unvetted":
+        return 1
+    return 2 if update["deferral_reason"] in ("untested", "accused_row", "disputed") else 3
 
 
-def bound_paid_credit(update, full_credits, size):
-    """Return the least and the most credit that `update` is paid for, beside `full_credits`."""
-    share = update["commit"]["body"]["sequence_count"] / size
-    if share >= 1:
-        return update["credit"], update["credit"]
-    least, most = (
-        min(update["credit"] / share, PARTIAL_PAY_FACTOR * share * credit)
-        for credit in (min(full_credits), max(full_credits))
+def list_paid_credits(body):
+    """Return each update's credit. A partial shard gets its share of a typical full one's."""
+    procedure, updates = body["opening"]["procedure"], body["updates"]
+    size = procedure["shard_sequence_count"]
+    counts = [item["commit"]["body"]["sequence_count"] for item in updates]
+    full = [
+        item
+        for item, count in zip(updates, counts, strict=True)
+        if item["credit"] and count >= size and not item["deferral_reason"]
+    ]
+    if procedure["mode"] == "open" or not full:
+        return [item["credit"] for item in updates]
+    if references := [item["credit"] for item in full if item["standing"] == "reference"]:
+        typical = int(statistics.median(references))
+    else:
+        vetted = [item for item in full if item["standing"] != "unvetted"]
+        trusted = vetted if len(vetted) >= MIN_MEDIAN_KEY_COUNT else full
+        typical = statistics.median_low(item["credit"] for item in trusted)
+
+    def pay_part(credit, count):
+        return min(PARTIAL_PAY_PERCENT * typical * count // (100 * size), credit * size // count)
+
+    return [
+        max(1, pay_part(item["credit"], count))
+        if item["credit"] and count < size
+        else item["credit"]
+        for item, count in zip(updates, counts, strict=True)
+    ]
+
+
+def price_updates(body, excluded_keys=()):
+    """Return each update's amount, if it shares the budget with its own and the lower tiers.
+
+    The check's pools have no `total_budget`.
+    """
+    opening, updates = body["opening"], body["updates"]
+    reward, budget = (
+        amount - amount * opening["parameters"]["validator_percent"] // 100
+        for amount in (opening["parameters"]["round_reward"], opening["reward_budget"])
     )
-    return least - 1, max(1, most)
+    rows = [
+        (get_tier(update), 0 if update["commit"]["key"] in excluded_keys else credit)
+        for update, credit in zip(updates, list_paid_credits(body), strict=True)
+    ]
+    totals = [sum(credit for tier, credit in rows if tier <= last) for last in range(TIER_COUNT)]
+    full_credit = max(1, body["challenge"]["rules"]["full_reward_credit"])
+    return [
+        min(reward * credit // full_credit, budget * credit // max(1, totals[tier]))
+        for tier, credit in rows
+    ]
 
 
-def check_deferred_rewards(history, credited, pending, opening):
-    """A claim has the pay rate that its round would have had with all claims, or a higher one."""
-    check, size = history.check_promise, opening["procedure"]["shard_sequence_count"]
-    full = [item for item in pending if item["commit"]["body"]["sequence_count"] == size]
-    for update in credited:
-        is_deferred = bool(update["deferral_reason"])
-        unused_amount = update["reward" if is_deferred else "deferred_reward"]
-        check("P6", not unused_amount, "a reward is pending or deferred, not both", update)
-        if is_deferred and full:
-            full_credits = [item["credit"] for item in full]
-            best = max(full, key=lambda item: item["credit"])
-            least, most = bound_paid_credit(update, full_credits, size)
-            maximum = (best["reward"] + 1) * most / best["credit"]
-            total = sum(bound_paid_credit(item, full_credits, size)[1] for item in credited)
-            share = sum(bound_paid_credit(item, full_credits, size)[0] for item in pending) / total
-            minimum = share * best["reward"] * least / best["credit"] - 1
-            is_bounded = minimum <= update["deferred_reward"] <= maximum
-            check("P6", is_bounded, "a claim follows the credit", (minimum, maximum), update)
-
-
-def check_rewards(history, accepted, opening):
-    size = opening["procedure"]["shard_sequence_count"]
-    full = [item for item in accepted if item["commit"]["body"]["sequence_count"] == size]
-    full.sort(key=lambda item: item["credit"])
-    for update in accepted if full else ():
-        share = update["commit"]["body"]["sequence_count"] / size
-        minimum = maximum = update["credit"] / share / full[-1]["credit"] * full[-1]["reward"]
-        if share < 1:  # any median of the full shards is between these two
-            minimum, maximum = (
-                min(maximum, PARTIAL_PAY_FACTOR * share * full[index]["reward"])
-                for index in (0, -1)
-            )
-        rounding = 1 if share == 1 else 1 / share + 2 * full[-1]["reward"] / full[-1]["credit"]
-        history.check_promise(
-            "P6",
-            minimum - rounding <= update["reward"] <= maximum + rounding,
-            "the reward follows the credit, or a partial shard's share",
-            opening["round_number"],
-            (minimum, update["reward"], maximum),
-            history.behaviors[update["commit"]["key"]],
-        )
+def check_credits(history):
+    for number, record in history.records.items():
+        updates = record["body"]["updates"]
+        for update, amount in zip(updates, price_updates(record["body"]), strict=True):
+            expected = (0, amount) if update["deferral_reason"] else (amount, 0)
+            is_exact = (update["reward"], update["deferred_reward"]) == expected
+            description = "a reward or claim follows the credit"
+            history.check_promise("P6", is_exact, description, number, expected, update)
 
 
 def summarize_pay(history):

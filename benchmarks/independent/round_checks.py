@@ -15,6 +15,7 @@ MAX_SCORING_EVALUATION_COUNT = 68
 INCLUDED_REPLAY_COUNT = 8  # a small pool orders further ones, to replay every update that it merges
 ANNOUNCED_BUDGET_SHARE = 0.75  # of `replays_per_validator`
 PASSES_PER_REPLAYED_TOKEN = 3  # a backward pass costs two forward passes
+MAX_FITTED_VALUE_COUNT = 50_000
 STEP_TOLERANCE = 30_000_000  # in 1e-9 nats
 REPORT_WIDTH = 7  # a measurement and a row check
 
@@ -104,19 +105,51 @@ def check_accepted_updates(history):
             check("P1", is_scored, "the measurement is the median of a signed quorum", update)
 
 
-def check_means(history, number, mean):
-    """A mean may be replaced until finality, as after a refuted sample."""
+def is_weighted_mean(served, values):
+    """Return whether `served` is a rounded mean of `values`, with any weights."""
+    if not values:
+        return False
+    stride = 1 + len(served) // MAX_FITTED_VALUE_COUNT
+    target, columns = served[::stride], np.array([item[::stride] for item in values], float).T
+    # Differences to the first update make the weights add up to 1.
+    differences, target = columns - columns[:, :1], target - columns[:, 0]
+    weights = np.linalg.lstsq(differences, target, rcond=None)[0]
+    return np.abs(differences @ weights - target).max() < 1
+
+
+def check_means(history):
+    """A mean may be replaced until finality, by one with other weights of the same updates."""
     statuses = history.list_successes("/v1/status")
-    final_times_s = [
-        item["end_s"]
-        for item in statuses
-        if (item["response"]["round_number"], item["response"]["phase"] == "final")
-        > (number, False)
-    ]
-    for event in history.list_successes(rf"/v1/means/{number}\?.*"):
-        served = wire.decode_mean(history.read_blob({"digest": event["response"]}), len(mean))
-        is_valid = np.array_equal(served, mean) or event["start_s"] < min(final_times_s)
-        history.check_promise("means", is_valid, "a home serves the final mean", number, event)
+    for number, record in history.records.items():
+        final_time_s = min(
+            item["end_s"]
+            for item in statuses
+            if history.get_final_round(item["response"]) >= number
+        )
+        updates = [item for item in record["body"]["updates"] if item["reveal"]]
+        spec, mean = history.get_job(number)["model"], compute_mean(history, number)
+        value_count = sum(math.prod(item["shape"]) for item in spec["layout"])
+        for event in history.list_successes(rf"/v1/means/{number}\?.*"):
+            served = wire.decode_mean(history.read_blob({"digest": event["response"]}), value_count)
+            if np.array_equal(served, mean) or event["start_s"] >= final_time_s:
+                description, is_valid = "a home serves the final mean", np.array_equal(served, mean)
+            else:
+                blobs = (history.read_blob(item["reveal"]) for item in updates)
+                values = [wire.decode_update(spec, blob) for blob in blobs]
+                description = "an earlier mean is one of the round's updates"
+                is_valid = is_weighted_mean(served, values)
+            history.check_promise("means", is_valid, description, number, event)
+
+
+def compute_mean(history, number):
+    """Return the mean of the final weights, or None if no update has weight."""
+    spec = history.get_job(number)["model"]
+    accepted = [item for item in history.records[number]["body"]["updates"] if item["weight"]]
+    if not accepted:
+        return None
+    weights = np.array([update["weight"] for update in accepted])
+    values = [wire.decode_update(spec, history.read_blob(item["reveal"])) for item in accepted]
+    return (weights @ np.array(values, np.int64) + weights.sum() // 2) // weights.sum()
 
 
 def check_models(history):
@@ -130,13 +163,7 @@ def check_models(history):
             is_chosen = header["step"] == expected and bool(header["velocity"]) == bool(expected)
             check("P2", is_chosen, "the largest step near the lowest loss wins", header)
         if header["step"]:
-            accepted = [update for update in record["body"]["updates"] if update["weight"]]
-            weights = np.array([update["weight"] for update in accepted])
-            values = [
-                wire.decode_update(spec, history.read_blob(item["reveal"])) for item in accepted
-            ]
-            mean = (weights @ np.array(values, np.int64) + weights.sum() // 2) // weights.sum()
-            check_means(history, number, mean)
+            mean = compute_mean(history, number)
             momentum, velocity = np.int64(opening["procedure"]["momentum"]), 0
             if opening["velocity"]:
                 velocity = wire.decode_tensor(history.read_blob(opening["velocity"]), "velocity")
@@ -224,13 +251,7 @@ def count_extra_replay_tokens(history, body, key):
     shard_sizes = sizes[False] + [opening["procedure"]["shard_sequence_count"]] * own_count
     max_count = 3 * opening["parameters"]["replays_per_validator"]
     sequence_count = sum(sorted(shard_sizes, reverse=True)[INCLUDED_REPLAY_COUNT:max_count])
-    spec, shard_size = history.genesis["model"], opening["procedure"]["shard_sequence_count"]
-    for usage in history.events["usage"]:  # no record has the replay of a key that never revealed
-        if (usage["key"], usage["round_number"]) == (key, opening["round_number"]):
-            count = usage["replay_evaluation_count"] * spec["batch_sequence_count"]
-            count = min(count / PASSES_PER_REPLAYED_TOKEN, max_count * shard_size)
-            sequence_count = max(sequence_count, count - INCLUDED_REPLAY_COUNT * shard_size)
-    return PASSES_PER_REPLAYED_TOKEN * sequence_count * spec["sequence_length"]
+    return PASSES_PER_REPLAYED_TOKEN * sequence_count * history.genesis["model"]["sequence_length"]
 
 
 def check_validators(history):
@@ -282,6 +303,7 @@ def check_usage(history):
 CHECKS = (
     check_chain,
     check_accepted_updates,
+    check_means,
     check_models,
     check_batches,
     check_held_out_overlap,

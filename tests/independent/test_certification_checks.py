@@ -1,21 +1,38 @@
 """The black-box check derives the same decisions as the state machine, and notices any other."""
 
 import copy
+import random
+from collections import Counter
 
 import msgspec
+import numpy as np
 import pytest
+from msgspec.structs import replace
 
-from benchmarks.independent import certification_checks, ledger_checks, pay_checks
+from benchmarks.independent import certification_checks, ledger_checks, pay_checks, round_checks
 from benchmarks.independent.history import History
+from devtools.pay_study import FALSE_WORK, PayStudy, Work
 from devtools.simulation import world
+from hearthline.protocol.entries import AddData
+from hearthline.protocol.training.procedure import TrainingConfig
 from tests.protocol.test_claim_refunds import DIVERGED_COPY, run_mixed_round
 from tests.support.certification import WORKERS, CertifyingPool
+from tests.support.simulation import create_pool
 
+RANDOM_ROUND_COUNT = 12
 NEWCOMERS = world.build_keys("newcomer", 5)
 
 
 def build_request(path, response):
     return {"kind": "request", "path": path, "status": 200, "response": response, "start_s": 0}
+
+
+def build_history(directory, study):
+    info = {"pool_id": study.pool.machine.pool_id, "genesis_json": study.pool.genesis_json.decode()}
+    events = [build_request("/v1/pool?", info)]
+    events += [build_request("/v1/rounds/0/record", record) for record in study.records]
+    (directory / "history.jsonl").write_bytes(b"\n".join(map(msgspec.json.encode, events)))
+    return History(directory, [])
 
 
 @pytest.fixture(scope="module")
@@ -94,6 +111,7 @@ def partial_history(tmp_path_factory):
     ("field", "factor", "run_check"),
     [
         ("weight", 0.75, certification_checks.check_weights),
+        ("deferred_reward", 0.999, pay_checks.check_credits),
         ("deferred_reward", 100, pay_checks.check_credits),
         ("deferred_reward", 0, pay_checks.check_credits),
     ],
@@ -117,17 +135,13 @@ def test_larger_release_is_reported(simulated_history):
 
 
 @pytest.mark.parametrize(
-    ("field", "increase"), [(None, 0), ("refunded", 10**6), ("claim_amount", 1)]
+    ("field", "increase"),
+    [(None, 0), ("refunded", 10**6), ("claim_amount", 1), ("claim_amount", -1)],
 )
-def test_excessive_refund_of_claims_is_reported(tmp_path, field, increase):
+def test_wrong_refund_of_claims_is_reported(tmp_path, field, increase):
     study = run_mixed_round(DIVERGED_COPY)
     study.run_remaining_audits()
-    pool = study.pool
-    info = {"pool_id": pool.machine.pool_id, "genesis_json": pool.genesis_json.decode()}
-    events = [build_request("/v1/pool?", info)]
-    events += [build_request("/v1/rounds/0/record", record) for record in study.records]
-    (tmp_path / "history.jsonl").write_bytes(b"\n".join(map(msgspec.json.encode, events)))
-    history = History(tmp_path, [])
+    history = build_history(tmp_path, study)
     bodies = (record["body"] for record in history.records.values())
     body = next(item for item in bodies if item["refund_inputs"]["claim_amount"])
     for item in (body["refund_inputs"], body["transfers"][-1]):
@@ -135,3 +149,58 @@ def test_excessive_refund_of_claims_is_reported(tmp_path, field, increase):
             item[field] += increase
     ledger_checks.check_refunds(history)
     assert bool(history.violations) == bool(increase)
+
+
+@pytest.mark.parametrize("sybil_work", [DIVERGED_COPY, FALSE_WORK], ids=["claims", "pending"])
+def test_withheld_refunds_are_reported(tmp_path, sybil_work):
+    study = run_mixed_round(sybil_work)
+    study.run_remaining_audits()
+    ledger_checks.check_repricing(history := build_history(tmp_path, study))
+    assert history.check_counts["vesting"] and not history.violations
+    for record in history.records.values():
+        for transfer in record["body"]["transfers"]:
+            transfer["vested"] -= transfer["refunded"]
+    ledger_checks.check_repricing(history)
+    assert history.violations
+
+
+def test_earlier_mean_must_consist_of_the_updates():
+    values = list(np.random.default_rng(0).integers(-3000, 3000, (5, 2000)))
+    mean = np.rint(np.average(values, axis=0, weights=[5, 0, 1, 2, 9]))
+    assert round_checks.is_weighted_mean(mean, values)
+    assert not round_checks.is_weighted_mean(mean, values[1:])
+    assert not round_checks.is_weighted_mean(np.rint(1.01 * mean), values)
+
+
+def draw_work(rng):
+    return Work(
+        gain_ratio=rng.uniform(-0.5, 4),
+        shard_share=rng.choice([0.125, 0.5, 0.75, 1, 1, 1]),
+        divergence_ratio=rng.choice([1, rng.uniform(0, 8)]),
+    )
+
+
+@pytest.mark.parametrize("seed", range(6))
+@pytest.mark.parametrize("mode", ["replayed", "open"])
+def test_random_rounds_have_the_weights_and_amounts_that_the_check_derives(tmp_path, mode, seed):
+    rng, references = random.Random(seed), tuple(WORKERS[:3])
+    options = {"training": TrainingConfig(mode=mode), "reference_workers": references}
+    options["full_reward_worker_count"] = rng.choice([5, 100])
+    study = PayStudy(
+        pool := create_pool(5, seed, certification_size=2, plateau_rounds=0, **options)
+    )
+    keys = world.build_keys("random", 47)
+    pool.vet_workers(keys[::2])
+    for number in range(1, RANDOM_ROUND_COUNT + 1):
+        reference_work = Work()
+        if number % 4 == 0:  # the shard test is off in this round, and the references diverge
+            pool.propose_entry(AddData(replace(pool.genesis.data, held_out_root=f"{number:064}")))
+            reference_work = Work(divergence_ratio=rng.uniform(1, 7))
+        works = {key: draw_work(rng) for key in keys}
+        study.run_round(dict.fromkeys(references, reference_work) | works)
+    history = build_history(tmp_path, study)
+    certification_checks.check_weights(history)
+    pay_checks.check_credits(history)
+    assert dict(history.violations) == {}
+    counts = Counter(item["weight"] > 0 for item in history.results.values() if item["credit"])
+    assert counts[True] > 100 and counts[False]

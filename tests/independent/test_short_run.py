@@ -220,15 +220,31 @@ def exceed_scoring_bound(history):
         usage["evaluation_count"] += 69
 
 
-def serve_wrong_mean(history):
-    data = wire.encode_tensors("mean", {"mean": np.zeros(4, np.int16)})
+def serve_wrong_mean(history, start_s=float("inf")):
+    value_count = len(wire.decode_model(history.genesis["model"], read_first_model(history)))
+    data = wire.encode_tensors("mean", {"mean": np.arange(value_count).astype(np.int16)})
     (history.directory / "blobs" / "mean").write_bytes(data)
-    event = {"path": "/v1/means/1?", "status": 200, "response": "mean", "start_s": float("inf")}
-    history.events["request"] = [*history.list_successes("/v1/status"), event]
+    event = {"path": "/v1/means/1?", "status": 200, "response": "mean", "start_s": start_s}
+    history.events["request"].append(event)
 
 
-def check_first_mean(history):
-    round_checks.check_means(history, 1, np.ones(4, np.int16))
+def read_first_model(history):
+    return history.read_blob(history.records[1]["body"]["opening"]["model"])
+
+
+def serve_wrong_early_mean(history):
+    serve_wrong_mean(history, start_s=0)
+
+
+def excuse_evaluations_by_usage(history):
+    """A validator's own count of replays must not raise its limit."""
+    spec, body = history.genesis["model"], history.records[1]["body"]
+    batch_token_count = spec["sequence_length"] * spec["batch_sequence_count"]
+    for result in body["validators"]:
+        extra_count = round_checks.count_extra_replay_tokens(history, body, result["key"])
+        result["token_count"] = 64 * batch_token_count + extra_count + 1
+    for usage in history.events["usage"]:
+        usage["replay_evaluation_count"] = 10**6
 
 
 def read_history(run_directory):
@@ -248,7 +264,9 @@ def read_history(run_directory):
         (lose_old_final_round, recovery_checks.check_restores, "an old final round is kept"),
         (reuse_lost_batch, recovery_checks.check_lost_batches, "a lost batch is skipped"),
         (exceed_scoring_bound, round_checks.check_usage, "scoring is bounded"),
-        (serve_wrong_mean, check_first_mean, "a home serves the final mean"),
+        (excuse_evaluations_by_usage, round_checks.check_validators, "evaluations are bounded"),
+        (serve_wrong_mean, round_checks.check_means, "a home serves the final mean"),
+        (serve_wrong_early_mean, round_checks.check_means, "an earlier mean is one of the round's"),
         (replace_seed, round_checks.check_chain, "the opening commits to a new seed"),
         (skip_best_step, round_checks.check_models, "the largest step near the lowest loss wins"),
         (replace_velocity, round_checks.check_chain, "a round starts from its job's last model"),
@@ -256,7 +274,7 @@ def read_history(run_directory):
 )
 def test_named_check_fails(run_directory, modify_history, run_check, description):
     """These changes need no update, step or reward: a loaded machine's rounds may have none."""
-    assert run_check is check_first_mean or run_check in sys.modules[run_check.__module__].CHECKS
+    assert run_check in sys.modules[run_check.__module__].CHECKS
     modify_history(history := read_history(run_directory))
     run_check(history)
     violations = (item for items in history.violations.values() for item in items)
