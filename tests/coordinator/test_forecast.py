@@ -11,6 +11,7 @@ async def test_forecast_adds_the_measured_overhead_to_the_current_windows(cluste
         return await asyncio.to_thread(invoke_json, "pool", "forecast", cluster.pool.path)
 
     assert not (await fetch_forecast())["is_measured"]
+    await cluster.change_parameters(early_close_ms=0)  # a round lasts as long as its windows
     submissions, _ = await cluster.commit_round(5)
     await cluster.client.append_entries([item.build_entry() for item in submissions])
     await asyncio.sleep(1)  # the round outlasts its reveal window of 1 ms

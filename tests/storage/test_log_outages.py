@@ -94,7 +94,7 @@ async def test_rolling_restart_of_all_servers_moves_no_deadline(cluster):
             async with cluster.session.get(f"{url}/healthz") as response:
                 return response.ok
 
-    submissions = await cluster.open_reveal_window(storage_timeout_ms=20_000)
+    submissions = await cluster.open_reveal_window(storage_timeout_ms=20_000, early_close_ms=0)
     deadline_ms = (await cluster.coordinator.get_status()).reveal_deadline_ms
     for coordinator, name in zip(cluster.pool.config.coordinators, cluster.names, strict=True):
         cluster.processes.restart_node(coordinator.name)

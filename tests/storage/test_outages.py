@@ -104,7 +104,8 @@ async def test_commit_survives_two_silent_homes_of_five(tmp_path):
 async def test_commits_do_not_wait_for_an_unreachable_node_that_sends_heartbeats(proxied_cluster):
     cluster = proxied_cluster
     home = await cluster.create_home(NODE)
-    await open_round(cluster, home, storage_timeout_ms=600_000)
+    # Each commit is that of the last open slot, and would close the window.
+    await open_round(cluster, home, storage_timeout_ms=600_000, early_close_ms=0)
     cluster.proxies["storage-2"].is_forwarding.clear()
     for index in range(12):
         messages, _ = await reserve_submission(cluster, home)

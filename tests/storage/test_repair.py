@@ -51,7 +51,7 @@ async def test_destroyed_node_is_substituted_and_its_replacement_is_refilled(tmp
 
 async def test_second_fault_repairs_the_open_round_at_once(tmp_path):
     async with run_cluster(tmp_path, storage_count=5) as cluster:
-        submissions = await cluster.open_reveal_window(10)
+        submissions = await cluster.open_reveal_window(10, early_close_ms=0)
         await cluster.upload_reveals(submissions)
         for name in cluster.names[:2]:
             cluster.processes.kill_node(name)
