@@ -162,8 +162,7 @@ def check_models(history):
             expected = max((step for step, loss in losses.items() if loss < limit), default=0)
             is_chosen = header["step"] == expected and bool(header["velocity"]) == bool(expected)
             check("P2", is_chosen, "the largest step near the lowest loss wins", header)
-        if header["step"]:
-            mean = compute_mean(history, number)
+        if header["step"] and (mean := compute_mean(history, number)) is not None:
             momentum, velocity = np.int64(opening["procedure"]["momentum"]), 0
             if opening["velocity"]:
                 velocity = wire.decode_tensor(history.read_blob(opening["velocity"]), "velocity")
@@ -230,33 +229,47 @@ def check_held_out_overlap(history):
         disclosed_bytes += b"".join(map(encode_tokens, rows.values()))
 
 
-def count_announced_replays(body):
-    """Return a validator's share of the replays that start at the cutoff, before any commit."""
+def count_possible_replays(body):
+    """Return the most replays that the rules can ask of one validator in the round."""
     opening, slot_count = body["opening"], len(body["updates"]) + len(body["idle_slots"])
-    validator_count, parameters = len(opening["validators"]), opening["parameters"]
-    sample_count, auditor_count = plan_sample(opening)
-    vote_size = count_vote_auditors(opening)
-    budget = ANNOUNCED_BUDGET_SHARE * parameters["replays_per_validator"] * validator_count
-    count = max(min(slot_count * vote_size, budget), min(slot_count, sample_count) * auditor_count)
-    return math.ceil(count / validator_count)
+    budget = opening["parameters"]["replays_per_validator"]
+    vote_budget = ANNOUNCED_BUDGET_SHARE * budget * len(opening["validators"])
+    key_count = int(vote_budget // count_vote_auditors(opening)) + plan_sample(opening)[0]
+    return min(3 * budget, budget + 1 + min(slot_count, key_count))
 
 
-def count_extra_replay_tokens(history, body, key):
-    """Return the work of the replays beyond `INCLUDED_REPLAY_COUNT` that `key` had to do."""
-    opening, sizes = body["opening"], {True: [], False: []}  # by whether the shard is this round's
-    for audit in body["evidence"]["audits"]:
-        if any(report["key"] == key for report in audit["reports"]):
-            sizes[audit["round_number"] == opening["round_number"]].append(audit["shard"][2])
-    own_count = max(len(sizes[True]), count_announced_replays(body))
-    shard_sizes = sizes[False] + [opening["procedure"]["shard_sequence_count"]] * own_count
-    max_count = 3 * opening["parameters"]["replays_per_validator"]
-    sequence_count = sum(sorted(shard_sizes, reverse=True)[INCLUDED_REPLAY_COUNT:max_count])
+def count_extra_replay_tokens(history, shard_sizes):
+    """Return the work of the replays of `shard_sizes` beyond `INCLUDED_REPLAY_COUNT`."""
+    sequence_count = sum(sorted(shard_sizes, reverse=True)[INCLUDED_REPLAY_COUNT:])
     return PASSES_PER_REPLAYED_TOKEN * sequence_count * history.genesis["model"]["sequence_length"]
 
 
+def compute_token_limit(history, body, key):
+    """Return a limit from the rules alone. The validator's own counters can only lower it."""
+    opening, spec = body["opening"], history.genesis["model"]
+    batch_token_count = spec["sequence_length"] * spec["batch_sequence_count"]
+    shard_size = opening["procedure"]["shard_sequence_count"]
+    extra_count = count_extra_replay_tokens(history, [shard_size] * count_possible_replays(body))
+    signed_sizes = [
+        audit["shard"][2]
+        for audit in body["evidence"]["audits"]
+        if any(report["key"] == key for report in audit["reports"])
+    ]
+    included_count = INCLUDED_REPLAY_COUNT * PASSES_PER_REPLAYED_TOKEN * shard_size
+    used_counts = [  # no record has the replay of a key that never revealed
+        usage["replay_evaluation_count"] * batch_token_count
+        - included_count * spec["sequence_length"]
+        for usage in history.events["usage"]
+        if (usage["key"], usage["round_number"]) == (key, opening["round_number"])
+    ]
+    if used_counts:
+        used_count = max(count_extra_replay_tokens(history, signed_sizes), *used_counts)
+        extra_count = min(extra_count, used_count)
+    return MAX_EVALUATION_COUNT * batch_token_count + extra_count
+
+
 def check_validators(history):
-    check, spec, ejected_keys = history.check_promise, history.genesis["model"], set()
-    token_limit = MAX_EVALUATION_COUNT * spec["sequence_length"] * spec["batch_sequence_count"]
+    check, ejected_keys = history.check_promise, set()
     for number, record in history.records.items():
         for result in record["body"]["validators"]:
             key = result["key"]
@@ -264,8 +277,7 @@ def check_validators(history):
             if key not in history.dishonest_keys:
                 check(
                     "P5",
-                    result["token_count"]
-                    <= token_limit + count_extra_replay_tokens(history, record["body"], key),
+                    result["token_count"] <= compute_token_limit(history, record["body"], key),
                     "evaluations are bounded",
                     number,
                     result,

@@ -273,7 +273,7 @@ def _draw_hosts(rng: random.Random, scenario: Scenario) -> Scenario:
 def _add_pool_wide_fault(rng: random.Random, scenario: Scenario) -> Scenario:
     """Add a round with a fault of a site, or with a rolling restart."""
     site_actions = get_args(SiteAction) if scenario.sites > 1 else ()
-    action = rng.choice([*site_actions, "rolling_restart"])
+    action: Action = rng.choice([*site_actions, "rolling_restart"])
     target = f"coordinator-{rng.randrange(scenario.coordinators)}"
     step = Step(action, target, rng.uniform(_DURATION_RANGE_S[0], _MAX_EXTENDED_DURATION_S))
     faults = schedule_fault_group([step], scenario.rounds, *_draw_moment(rng))

@@ -145,6 +145,55 @@ def test_pay_for_an_unscreened_copy_needs_a_vetted_key_that_has_trained(is_vette
     assert is_reported != (is_vetted and has_trained)
 
 
+def find_changed_rules(change_event, **options):
+    history = build_valid_history()
+    plan = replace(history.plan, scenario=replace(history.plan.scenario, **options))
+    return {item.rule for item in check_history(History(plan, map(change_event, history.events)))}
+
+
+@pytest.mark.parametrize("copy_round", [1, 2])
+def test_recorded_standing_excuses_no_copy_of_a_key_that_has_passed_no_audit(copy_round):
+    def change_event(event):
+        if getattr(event, "worker_index", None) != 0:
+            return event
+        if isinstance(event, events.ResultRead):
+            return replace(event, is_vetted=True, is_screened=False, vested=0)
+        if isinstance(event, events.CommitAttempt) and event.round_number == copy_round:
+            return replace(event, label="copier")
+        return event
+
+    assert "P6/attacker-paid" in find_changed_rules(change_event)
+
+
+@pytest.mark.parametrize("count", [1, 2])
+def test_pay_for_more_than_one_weak_buried_poison_breaks_p6(count):
+    def change_event(event):
+        if isinstance(event, events.CommitAttempt) and event.worker_index < count:
+            return replace(event, behavior="buried-poison", label="subtle-poisoner")
+        return event
+
+    assert ("P6/attacker-paid" in find_changed_rules(change_event)) == (count > 1)
+
+
+@pytest.mark.parametrize("replay_count", [25, 26])
+def test_replay_limit_counts_only_the_sample_that_the_vetted_keys_can_fill(replay_count):
+    def change_event(event):
+        if isinstance(event, events.ValidatorUsage):
+            return replace(
+                event, evaluation_count=replay_count, replay_evaluation_count=replay_count
+            )
+        is_final = isinstance(event, events.FinalRound)
+        return replace(event, evaluations_per_replay=1) if is_final else event
+
+    assert ("P5/evaluations-exceeded" in find_changed_rules(change_event)) == (replay_count > 25)
+
+
+@pytest.mark.parametrize("sent_pool_ms", [2000, 2001])
+def test_reveal_that_closes_its_window_is_late_only_if_a_status_showed_that(sent_pool_ms):
+    changes = {"scheduled_pool_ms": 2026, "lead_ms": 6000, "sent_pool_ms": sent_pool_ms}
+    assert bool(find_rules(events.RevealAttempt, WORKER, changes)) == (sent_pool_ms > 2000)
+
+
 def test_forfeiture_of_an_honest_key_breaks_p6():
     for worker_index in (0, -1):
         selector = {"round_number": 2, "worker_index": worker_index}

@@ -238,11 +238,10 @@ def serve_wrong_early_mean(history):
 
 def excuse_evaluations_by_usage(history):
     """A validator's own count of replays must not raise its limit."""
-    spec, body = history.genesis["model"], history.records[1]["body"]
-    batch_token_count = spec["sequence_length"] * spec["batch_sequence_count"]
+    body, usages = history.records[1]["body"], history.events.pop("usage")
     for result in body["validators"]:
-        extra_count = round_checks.count_extra_replay_tokens(history, body, result["key"])
-        result["token_count"] = 64 * batch_token_count + extra_count + 1
+        result["token_count"] = round_checks.compute_token_limit(history, body, result["key"]) + 1
+    history.events["usage"] = usages
     for usage in history.events["usage"]:
         usage["replay_evaluation_count"] = 10**6
 
