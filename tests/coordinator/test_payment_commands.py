@@ -109,6 +109,13 @@ async def test_each_retry_needs_its_own_confirmation(cluster, bank):
     assert bank.list_payments() == [1, 1, 1, 2]
 
 
+@pytest.mark.parametrize("template", ["{} | cat", "{} > {}; tail -n 1 {}"])
+async def test_failure_of_any_program_leaves_the_payment_open(bank, tmp_path, template):
+    command = template.format("sh -c 'echo sending; exit 3'", *[tmp_path / "output"] * 2)
+    await bank.expect_refusal("exit code 3.*--retry 1-1", f"--exec={command}")
+    assert (await bank.settle_pool(bank.build_option(), "--retry=1-1"))["transfer_id"] == "id-1"
+
+
 async def test_concurrent_commands_pay_once(bank):
     command = [sys.executable, "-m", "hearthline", "settle", bank.pool.path, bank.build_option()]
     await asyncio.gather(

@@ -1,7 +1,7 @@
 """Runs a command's asynchronous operation against a running pool."""
 
 from collections.abc import Awaitable, Callable
-from contextlib import AbstractContextManager
+from contextlib import AbstractContextManager, suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, TypeVar
 
@@ -93,12 +93,16 @@ def run_as_operator(
     import asyncio
 
     from hearthline.operations.connection import connect_operator
+    from hearthline.operations.observations import record_observations
     from hearthline.pool.directory import PoolDirectory
 
     pool = PoolDirectory(pool_path)
 
     async def run_operation() -> ResultT:
         async with connect_operator(pool) as connection:
-            return await operation(connection, pool)
+            result = await operation(connection, pool)
+            with suppress(OSError):  # the directory may be read-only
+                await record_observations(connection, pool)
+            return result
 
     return asyncio.run(run_operation())

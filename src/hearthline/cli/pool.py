@@ -15,6 +15,8 @@ from hearthline.protocol.errors import HearthlineError
 if TYPE_CHECKING:
     from hearthline.operations.administration import Change
     from hearthline.operations.connection import PoolClients
+    from hearthline.operations.recovery import RebuiltBlob
+    from hearthline.pool.directory import PoolDirectory
     from hearthline.protocol.parameters import Parameters
     from hearthline.protocol.records import Stake
 
@@ -87,9 +89,9 @@ def pause_pool(
 @app.command("resume")
 def resume_pool(pool_path: PoolArgument, as_json: JsonOption = False) -> None:
     """Open rounds again."""
-    from hearthline.operations.administration import set_paused
+    from hearthline.operations.recovery import resume_rounds
 
-    status = run_as_operator(pool_path, lambda connection, _: set_paused(connection, False))
+    status = run_as_operator(pool_path, resume_rounds)
     suffix = f"; waiting for {status.waiting_for}." if status.waiting_for else "."
     print_result(status, f"Resumed{suffix}", as_json)
 
@@ -129,13 +131,20 @@ def rebuild_lost_outputs(
     ] = None,
     as_json: JsonOption = False,
 ) -> None:
-    """Recompute a lost model or velocity from the updates."""
-    from hearthline.operations.recovery import rebuild_outputs
+    """Upload lost files from public/, or recompute a lost model or velocity from the updates."""
+    from hearthline.operations.recovery import rebuild_outputs, upload_missing_files
 
-    blobs = run_as_operator(
-        pool_path, lambda connection, _: rebuild_outputs(connection, round_number)
-    )
-    lines = [f"Rebuilt the {blob.name} of round {blob.round_number}." for blob in blobs]
+    lines = []
+
+    async def rebuild_blobs(
+        connection: "PoolClients", pool: "PoolDirectory"
+    ) -> "list[RebuiltBlob]":
+        if count := len(await upload_missing_files(connection, pool)):
+            lines.append(f"Uploaded {count:,} file(s) from {pool.public_directory}.")
+        return await rebuild_outputs(connection, round_number)
+
+    blobs = run_as_operator(pool_path, rebuild_blobs)
+    lines += (f"Rebuilt the {blob.name} of round {blob.round_number}." for blob in blobs)
     print_result(blobs, "\n".join(lines) or "Nothing is lost.", as_json)
 
 
@@ -222,7 +231,8 @@ def register_deposit(
 
     key = parse_digest(key, "KEY")
     deposit = change_config(
-        pool_path, lambda connection, _: register_validator(connection, key, amount, deposit_id)
+        pool_path,
+        lambda connection, pool: register_validator(connection, key, amount, deposit_id, pool.path),
     )
     text = f"Stake: {describe_stake(deposit.stake, _fetch_unit(pool_path))}"
     if not deposit.is_new:

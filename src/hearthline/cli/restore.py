@@ -12,7 +12,8 @@ from hearthline.cli.output import print_note, print_result
 from hearthline.protocol.errors import HearthlineError
 
 if TYPE_CHECKING:
-    from hearthline.operations.restore import RestoreOptions, RestoreResult
+    from hearthline.operations.restore import RestoreResult
+    from hearthline.operations.restore_source import RestoreOptions
 
 _BUCKET_PREFIX = "s3://"
 
@@ -92,10 +93,17 @@ def restore_stopped_pool(
     print_result(result, "\n".join(_describe_result(result, options)), as_json)
     if result.missing_files:
         print_note(f"warning: copy these files into {pool_path}: {', '.join(result.missing_files)}")
+    if result.missing_keys:
+        print_note(
+            "warning: no source has the key files of these validators and reference workers; copy "
+            f"them into {pool_path}/nodes/NAME/, or replace them: {', '.join(result.missing_keys)}"
+        )
+    for note in result.notes:
+        print_note(f"note: {note}")
 
 
 def _parse_source(source: str | None, endpoint: str, region: str) -> "RestoreOptions":
-    from hearthline.operations.restore import RestoreOptions
+    from hearthline.operations.restore_source import RestoreOptions
     from hearthline.pool.object_store import ObjectStoreConfig
 
     if source is None:
@@ -119,6 +127,13 @@ def _describe_result(result: "RestoreResult", options: "RestoreOptions") -> Iter
         f"{result.next_round_number}, and held-out data lasts {result.remaining_round_count:,} "
         "rounds."
     )
+    if result.unproven_state:
+        yield (
+            f"The log archive's latest state is {result.unproven_state}. If the pool ran longer, "
+            "as after a disk's rollback to a snapshot, restore again with --last-opened-round. "
+            "Otherwise, start the coordinators."
+        )
+        return
     if result.is_complete:
         yield "The log archive had everything that was acknowledged. Start the coordinators."
         return
@@ -132,10 +147,12 @@ def _describe_result(result: "RestoreResult", options: "RestoreOptions") -> Iter
     if result.unconfirmed_keys:
         yield (
             "The stakes of these keys are revoked. Run `hearthline pool confirm-stakes` for "
-            "those that have not left, retired or been slashed since the backup:"
+            "those that you still hold:"
         )
         yield from (f"  {key}" for key in result.unconfirmed_keys)
-    if not options.is_planned_move:
+    if options.is_planned_move:
+        yield "Start the nodes, and run `hearthline pool resume`, which uploads the models."
+    else:
         yield "All payout addresses are revoked; ask their owners to set them again."
         yield (
             "All storage tokens are revoked; restart each storage node. Another machine needs this "

@@ -15,6 +15,7 @@ from hearthline.pool.log_archive import (
     ObjectName,
     select_latest_versions,
 )
+from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.protocol.crypto import (
     Signable,
     compute_digest,
@@ -58,6 +59,8 @@ class ArchiveListing(msgspec.Struct, frozen=True):
     # Since the start of its process, after which its disk cannot have been rolled back:
     has_received_state: bool = False
     first_round_number: int | None = None
+    is_original: bool = False  # see `ObjectDirectory`
+    object_store: ObjectStoreConfig | None = None
 
 
 class ArchiveClient:

@@ -3,6 +3,7 @@
 import asyncio
 import logging
 import time
+from collections.abc import Mapping
 from pathlib import Path
 
 import msgspec
@@ -11,17 +12,22 @@ from hearthline.client.log_archive import ArchiveWriter
 from hearthline.pool import directory as layout
 from hearthline.pool.files import check_stored_file
 from hearthline.pool.log_archive import FIRST_VERSION, ObjectDirectory, ObjectName, format_version
-from hearthline.protocol.crypto import hash_tagged
+from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY, TRANSFER_SUFFIX
+from hearthline.protocol.crypto import compute_digest, hash_tagged
 from hearthline.protocol.errors import HearthlineError
 
 FILE_SLOT_PREFIX = "file-"
 
 _HELD_OUT_SLOT_PREFIX = f"{FILE_SLOT_PREFIX}held-out-"
+_REVISION_SLOT_PREFIX = f"{FILE_SLOT_PREFIX}revision-"
 _PART_SIZE = 2**24  # of a held-out file. Other files can change, so each is one object.
+# Each content of these small files has its own slot. So a new content needs no `changed_path`, and
+# a directory with an outdated one replaces nothing. Their versions give the order.
+_REVISED_PATTERNS = (*layout.KEY_PATTERNS, f"{SETTLEMENTS_DIRECTORY}/*{TRANSFER_SUFFIX}")
 _PATTERNS = (
     f"{layout.HELD_OUT_DIRECTORY}/{'[0-9a-f]' * 64}",
     f"{layout.CORPUS_DIRECTORY}/[!.]*",
-    f"{layout.NODES_DIRECTORY}/*/key",
+    f"{layout.JOINED_DIRECTORY}/[!.]*",
 )
 
 _logger = logging.getLogger(__name__)
@@ -38,8 +44,10 @@ async def archive_private_files(
     writer: ArchiveWriter, pool_path: Path, min_copy_count: int, changed_path: Path | None = None
 ) -> None:
     """Store `changed_path`, and each intact file with fewer than `min_copy_count` copies."""
+    await archive_revisions(writer, pool_path, min_copy_count)
+    new_version = _compute_new_version(writer.list_latest_versions())
     for path, slots in (await asyncio.to_thread(_list_file_slots, pool_path)).items():
-        version = format_version(time.time_ns()) if path == changed_path else FIRST_VERSION
+        version = new_version if path == changed_path else FIRST_VERSION
         names = {
             index: name
             for index, slot in enumerate(slots)
@@ -52,6 +60,15 @@ async def archive_private_files(
             except (OSError, HearthlineError) as error:  # another directory may have a good copy
                 _logger.warning("cannot archive %s: %s", path, error)
                 break
+            await writer.store_object(name, content)
+
+
+async def archive_revisions(writer: ArchiveWriter, pool_path: Path, min_copy_count: int) -> None:
+    """Store each key and transfer record whose content has fewer than `min_copy_count` copies."""
+    new_version = _compute_new_version(versions := writer.list_latest_versions())
+    for slot, content in (await asyncio.to_thread(_encode_revisions, pool_path)).items():
+        name = ObjectName(slot, versions.get(slot, new_version))
+        if writer.count_copies(name) < min_copy_count:
             await writer.store_object(name, content)
 
 
@@ -71,6 +88,25 @@ async def synchronize_file_objects(writer: ArchiveWriter, directory: ObjectDirec
         is_due = not writer.count_copies(name)
         if is_due and (data := await asyncio.to_thread(directory.read_object, name)):
             await writer.store_encrypted_object(name, data)
+
+
+def _compute_new_version(versions: Mapping[str, str]) -> str:
+    """Return a version above those of all file objects, even if the clock has been set back."""
+    numbers = (int(item) for slot, item in versions.items() if slot.startswith(FILE_SLOT_PREFIX))
+    return format_version(max(time.time_ns(), max(numbers, default=0) + 1))
+
+
+def _encode_revisions(pool_path: Path) -> dict[str, bytes]:
+    """Return the object of each file that matches `_REVISED_PATTERNS`, by slot."""
+    objects = {}
+    for path in (path for pattern in _REVISED_PATTERNS for path in pool_path.glob(pattern)):
+        try:
+            content = _encode_part(pool_path, path, 0, checks_digest=False)
+        except OSError as error:
+            _logger.warning("cannot archive %s: %s", path, error)
+        else:
+            objects[f"{_REVISION_SLOT_PREFIX}{compute_digest(content)[:32]}-000000"] = content
+    return objects
 
 
 def _list_file_slots(pool_path: Path) -> dict[Path, list[str]]:

@@ -26,6 +26,7 @@ from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import LOG_START
 from hearthline.coordinator.snapshots import fetch_ledger_changes, fetch_snapshot
 from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.operator_record import OperatorRecord
 from hearthline.pool.settlement_files import check_settlement_files, read_settlement_files
 from hearthline.protocol.batch_usage import BatchUsage
 from hearthline.protocol.crypto import Digest, PublicKey
@@ -56,13 +57,14 @@ class LostHistory(NamedTuple):
 
     last_opened_round: int
     is_complete: bool = False  # nothing was acknowledged, and only `open_round` disclosed batches
-    is_unproven: bool = False  # only the operator's statement supports `is_complete`
+    is_unproven: bool = False  # a rolled-back disk or a lagging bucket could belie `is_complete`
     keeps_credentials: bool = False  # payout addresses, storage tokens and stakes
     held_out_policy: HeldOutPolicy = HeldOutPolicy.DISCARD
     open_round: OpenRound = OpenRound()  # of an archived state; a backup replays its own
     segments: Sequence[DataSegment] = ()  # all that the operator is known to have built
     withdrawn_roots: Collection[Digest] = ()
     operator_keys: Collection[PublicKey] = ()
+    operator_record: OperatorRecord = OperatorRecord()
 
 
 async def copy_database(pool: PoolDirectory, peers: Peers, name: str, path: Path) -> PoolState:
@@ -110,6 +112,7 @@ def rebase_database(pool: PoolDirectory, path: Path, history: LostHistory) -> Po
                 process_operator_entry(state, WithdrawData(index))
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
         state.batch_usage = usage
+        drawn_keys += tuple(history.operator_record.restore_stakes(state))
         state.membership.grants = {}  # a lost entry may have redeemed or revoked one
         _replace_storage_nodes(state, pool.config.storage_nodes, history.keeps_credentials)
         state.is_paused = was_paused or not history.keeps_credentials

@@ -3,6 +3,7 @@
 import asyncio
 from collections.abc import Iterable, Iterator, Sequence
 from contextlib import suppress
+from pathlib import Path
 from typing import Any
 
 import msgspec
@@ -20,6 +21,7 @@ from hearthline.pool.config_editing import (
     write_token_version,
 )
 from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.operator_record import OperatorRecord, RecordedDeposit, extend_operator_record
 from hearthline.protocol import entries
 from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.crypto import PublicKey
@@ -104,8 +106,12 @@ async def register_validator(
     key: PublicKey,
     amount: int | None = None,
     deposit_id: str | None = None,
+    pool_path: Path | None = None,
 ) -> Deposit:
-    """Record a deposit of `amount` (default: the minimum stake) once per `deposit_id`."""
+    """Record a deposit of `amount` (default: the minimum stake) once per `deposit_id`.
+
+    It is also recorded in `pool_path`, from which the restore of an earlier state repeats it.
+    """
     coordinator = connection.coordinator
     parameters, stakes = await coordinator.get_parameters(), await coordinator.get_stakes()
     amount, previous = amount or parameters.minimum_stake, stakes.get(key)
@@ -117,6 +123,9 @@ async def register_validator(
     stake = (await coordinator.get_account(key)).stake
     if stake is None:
         raise HearthlineError(f"deposit ID {deposit_id!r} is already recorded for another key")
+    if pool_path and stake != previous:
+        deposits = {deposit_id or key: RecordedDeposit(key, amount)}
+        extend_operator_record(pool_path, OperatorRecord(deposits=deposits))
     size = compute_min_quorum_size(parameters, validator_count)
     return Deposit(stake, stake != previous, size if size > parameters.quorum_size else None)
 
@@ -168,9 +177,23 @@ async def apply_config(
         for entry in storage_entries:
             await connection.append_entry(entry)
         await write_token_versions(connection, pool)
-        if not changes and previous == config.parameters:
-            await archive_directory(connection, pool)
+        await _archive_applied_directory(connection, pool, bool(storage_entries))
     return changes + list_parameter_changes(previous, config.parameters)
+
+
+async def _archive_applied_directory(
+    connection: PoolClients, pool: PoolDirectory, has_new_nodes: bool
+) -> None:
+    try:
+        await archive_directory(connection, pool)
+    except RefusedError as error:
+        if not has_new_nodes:
+            raise
+        raise RefusedError(
+            error.code,
+            f"the pool has the new storage nodes, but {pool.path} is not archived yet "
+            f"({error.refusal.message}); start them, and repeat `hearthline pool apply`",
+        ) from error
 
 
 async def apply_assignments(
@@ -325,6 +348,15 @@ async def _check_removal(
             f"{', '.join(sorted(problems))}; a running node can be removed only when the other "
             "nodes have their copies",
         )
+
+
+async def fetch_seen_round(storage: StorageClient) -> int:
+    """Return the highest round that a running storage node of any release has seen."""
+    # Without a coordinator, every node is unhealthy. Earlier releases have only `/healthz`.
+    reports = await fetch_storage_reports(storage, storage.urls, HEALTH_DETAILS_PATH)
+    reports |= await fetch_storage_reports(storage, storage.urls.keys() - reports.keys())
+    numbers = (max(item.round_number, item.highest_round_number) for item in reports.values())
+    return max(numbers, default=0)
 
 
 async def fetch_storage_reports(

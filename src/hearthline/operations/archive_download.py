@@ -1,6 +1,5 @@
-"""Rebuilds a coordinator's database and the operator's directory from the log archive."""
+"""Rebuilds a coordinator's database, its pool.toml and the public files from the log archive."""
 
-import itertools
 import tomllib
 from collections import Counter
 from collections.abc import Sequence
@@ -11,7 +10,6 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.client.private_files import FILE_SLOT_PREFIX, FilePart
 from hearthline.client.storage import StorageClient
 from hearthline.compat.replay import load_state
 from hearthline.coordinator import log_archive_formats as formats
@@ -27,7 +25,6 @@ from hearthline.pool.config import PoolConfig, StorageConfig, convert_config, ge
 from hearthline.pool.config_editing import build_storage_config
 from hearthline.pool.coordinator_list import CoordinatorList
 from hearthline.pool.log_archive import ADDRESSES_SLOT, FIRST_VERSION, ObjectName
-from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.ledger.settlements import RecordedSettlement
@@ -60,26 +57,6 @@ async def download_database(search: ArchiveSearch, state: StateObject, path: Pat
         database.flush_changes()
 
 
-async def download_private_files(search: ArchiveSearch, pool_path: Path) -> None:
-    """Write the archived files that `pool_path` lacks, and replace its held-out files."""
-    names = [ObjectName(*item) for item in search.list_versions().items()]
-    names = [name for name in names if name.slot.startswith(FILE_SLOT_PREFIX)]
-    for _, group in itertools.groupby(names, lambda name: name.slot.rpartition("-")[0]):
-        with files.create_temporary_file(pool_path) as temporary_path:
-            with temporary_path.open("wb") as file:
-                for name in group:
-                    part = msgspec.msgpack.decode(await search.read_object(name), type=FilePart)
-                    file.write(part.content)
-            path = pool_path / part.path
-            if path.parent.name == layout.HELD_OUT_DIRECTORY:  # its upload may be incomplete
-                is_needed = files.compute_file_digest(temporary_path) == path.name
-            else:
-                is_needed = not path.exists()
-            if is_needed:
-                path.parent.mkdir(0o700, parents=True, exist_ok=True)
-                files.copy_file(temporary_path, path)
-
-
 async def download_public_files(
     search: ArchiveSearch, session: aiohttp.ClientSession, blobs: Sequence[BlobRef], directory: Path
 ) -> None:
@@ -105,8 +82,8 @@ async def _download_from_bucket(bucket: Bucket, blob: BlobRef, directory: Path) 
                 files.replace_durably(path, directory / blob.digest)
 
 
-def build_archived_config(state: StateObject, object_store: ObjectStoreConfig | None) -> PoolConfig:
-    """Return a coordinator's pool.toml, with the logged parameters and nodes."""
+def build_archived_config(state: StateObject, search: ArchiveSearch) -> PoolConfig:
+    """Return a coordinator's pool.toml, with the logged parameters and nodes, and their bucket."""
     table = tomllib.loads(state.config_toml.decode("utf-8-sig"))
     config = convert_config(table, f"the archived {layout.CONFIG_FILE}")
     pool_state = load_state(state.machine_state)[0]
@@ -125,10 +102,13 @@ def build_archived_config(state: StateObject, object_store: ObjectStoreConfig | 
             process_count=process_counts[node.name],
         )
 
+    object_store = config.object_store  # only storage nodes need it, so it may be outdated
+    if search.bucket and (not object_store or object_store.bucket != search.bucket.config.bucket):
+        object_store = search.bucket.config
     nodes = [node for node in state.storage_nodes if node.name in process_counts]
     return replace(
         config,
         storage=tuple(map(build_table, nodes)),
         parameters=pool_state.parameters,
-        object_store=config.object_store or object_store,
+        object_store=search.object_store or object_store,
     )

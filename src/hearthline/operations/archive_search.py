@@ -81,6 +81,11 @@ class ArchiveSearch:
         version = self.list_versions().get(FENCE_SLOT, FIRST_VERSION)
         return parse_progress(version).next_round_number
 
+    @property
+    def object_store(self) -> ObjectStoreConfig | None:
+        """The bucket that a running storage node uses."""
+        return next(filter(None, (copy.listing.object_store for copy in self._copies)), None)
+
     def list_versions(self) -> dict[str, str]:
         """Return the highest version of each slot."""
         items = (item for copy in self._copies for item in copy.listing.versions.items())
@@ -111,7 +116,9 @@ class ArchiveSearch:
             directory, round_number = ObjectDirectory(path.parent), read_round_number(path.parent)
             read_object = partial(_read_local_object, directory)
             write_object, name = partial(_write_local_object, directory), path.parent.name
-            listing = ArchiveListing(name, directory.list_versions(), round_number)
+            listing = ArchiveListing(
+                name, directory.list_versions(), round_number, is_original=directory.is_original
+            )
             self._copies.append(
                 _Copy(listing, read_object, write_object, configured_urls.get(name))
             )
@@ -174,6 +181,21 @@ class ArchiveSearch:
                 + (f" (stopped or empty: {missing_names})" if missing_nodes else "")
             )
         return None
+
+    def has_original_disks(self, state: StateObject) -> bool:
+        """Return whether every storage node of `state` has the very directory that it wrote.
+
+        That rules out a new disk and a copy of the files, but not a snapshot of the device.
+        """
+        return all(
+            any(
+                copy.listing.node_name == node.name
+                and copy.listing.is_original
+                and copy.configured_url in (None, node.url)
+                for copy in self._copies
+            )
+            for node in state.storage_nodes
+        )
 
     async def write_fence(self, progress: Progress) -> bool:
         """Make the storage nodes refuse every state below `progress`.

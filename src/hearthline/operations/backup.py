@@ -3,9 +3,10 @@
 import asyncio
 import itertools
 import shutil
+import sqlite3
 import time
 from collections.abc import Iterator
-from contextlib import ExitStack, contextmanager, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 from typing import Any, Literal
 
@@ -13,14 +14,20 @@ import filelock
 import msgspec
 
 from hearthline.client.sessions import create_session
+from hearthline.client.wire import LOST_LOG_MESSAGE
+from hearthline.coordinator.changes import read_checkpoint
 from hearthline.coordinator.database import DATABASE_FILE_NAME
+from hearthline.coordinator.log_archive_formats import Progress
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.restore import copy_database
+from hearthline.operations.administration import fetch_seen_round
 from hearthline.operations.backup_data import fetch_missing_data
 from hearthline.operations.connection import PoolClients
+from hearthline.operations.observations import has_other_round, record_observations
 from hearthline.pool import directory as layout
 from hearthline.pool import files
 from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.operator_record import OPERATOR_RECORD_FILE
 from hearthline.pool.segments import mark_segments_logged, read_segment_records
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
 from hearthline.protocol.crypto import Digest
@@ -40,7 +47,8 @@ STORE_PATTERNS = [
 ]
 _FILE_PATTERNS = [layout.SECRET_FILE, layout.CONFIG_FILE, *STORE_PATTERNS]
 _FILE_PATTERNS += [f"{SETTLEMENTS_DIRECTORY}/[!.]*"]
-_FILE_PATTERNS += [f"{layout.CORPUS_DIRECTORY}/[!.]*", f"{layout.NODES_DIRECTORY}/*/key"]
+_FILE_PATTERNS += [f"{layout.CORPUS_DIRECTORY}/[!.]*", *layout.KEY_PATTERNS]
+_FILE_PATTERNS += [f"{layout.JOINED_DIRECTORY}/[!.]*", OPERATOR_RECORD_FILE]
 _LOCK_FILE = ".backup.lock"
 
 
@@ -51,6 +59,7 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     pool_id: Digest
     final_round_number: int  # the last round in the backup
     opened_round_number: int
+    storage_version: int = 0  # 0 up to release 0.5.0
     unix_time_ms: int
     files: dict[str, Digest]
     has_latest_model: bool = True  # and its velocity
@@ -65,7 +74,7 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
         path.chmod(0o700)
         async with files.lock_file(pool.path / layout.DATA_LOCK_FILE):
             unix_time_ms = time.time_ns() // 10**6
-            state = await _copy_current_database(connection, pool, path / DATABASE_FILE_NAME)
+            state = await _copy_whole_log(connection, pool, path / DATABASE_FILE_NAME)
             read_segment_records(pool.path, segments := await coordinator.get_segments())
             mark_segments_logged(pool.path, segments)
             await asyncio.to_thread(_copy_pool_files, pool.path, path)
@@ -83,6 +92,7 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
             pool_id=pool.pool_id,
             final_round_number=state.final_round_number,
             opened_round_number=state.next_round_number - 1,
+            storage_version=state.storage_version,
             unix_time_ms=unix_time_ms,
             has_latest_model=state.next_round_number not in missing_rounds,
             unauditable_rounds=sorted(missing_rounds - {state.next_round_number}),
@@ -184,6 +194,45 @@ def _copy_pool_files(pool_path: Path, path: Path) -> None:
             if pattern in STORE_PATTERNS:
                 files.check_stored_file(source)
             files.copy_file(source, path / source.relative_to(pool_path))
+
+
+def open_backup_database(path: Path) -> closing[sqlite3.Connection]:
+    """Open the database at `path` without writing to its directory."""
+    return closing(sqlite3.connect(f"{path.absolute().as_uri()}?immutable=1", uri=True))
+
+
+def read_log_index(path: Path) -> int:
+    """Return the last log index in a backup's database at `path`; 0 if release 0.1.0 wrote it."""
+    with open_backup_database(path) as connection:
+        if not connection.execute(
+            "SELECT 1 FROM sqlite_master WHERE name = 'documents'"
+        ).fetchone():
+            return 0
+        if index := connection.execute("SELECT max(log_index) FROM records").fetchone()[0]:
+            return int(index)
+        return checkpoint.position.index if (checkpoint := read_checkpoint(connection)) else 0
+
+
+async def _copy_whole_log(connection: PoolClients, pool: PoolDirectory, path: Path) -> PoolState:
+    """Call `_copy_current_database`, and raise if storage or `pool` has seen a later state."""
+    record, seen_round = await asyncio.gather(
+        record_observations(connection, pool), fetch_seen_round(connection.storage)
+    )
+    state = await _copy_current_database(connection, pool, path)
+    progress = Progress(state.next_round_number, state.storage_version, state.final_round_number)
+    record_path = pool.path / OPERATOR_RECORD_FILE
+    if seen_round >= state.next_round_number:
+        evidence = f"a storage node has seen round {seen_round}"
+    elif await has_other_round(connection, record.final_round):
+        evidence = f"{record_path} has another round {record.final_round.number}"
+    elif record.log_version > progress.format_version(read_log_index(path)):
+        evidence = f"{record_path} has a later version of the log archive"
+    else:
+        return state
+    raise HearthlineError(
+        f"{LOST_LOG_MESSAGE}: their next round is {state.next_round_number}, but {evidence}. "
+        "Keep your older backups, and run `hearthline pool restore`"
+    )
 
 
 async def _copy_current_database(

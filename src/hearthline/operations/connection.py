@@ -62,14 +62,22 @@ class PoolClients(NamedTuple):
         return low
 
 
+async def create_archive_writer(connection: PoolClients, pool: PoolDirectory) -> ArchiveWriter:
+    """Return a writer that has listed the archive on the pool's present storage nodes."""
+    coordinator = connection.coordinator
+    await connection.storage.follow_status(await coordinator.get_status(), coordinator)
+    replica_count = (await coordinator.get_parameters()).replica_count
+    writer = ArchiveWriter(ArchiveClient(connection.storage, pool.secret), replica_count)
+    await writer.list_holders()
+    return writer
+
+
 async def archive_directory(
     connection: PoolClients, pool: PoolDirectory, changed_path: Path | None = None
 ) -> None:
     """Return once the archive has all that is logged, and the private files of `pool`."""
     if not pool.config.disable_log_archive:
-        replica_count = (await connection.coordinator.get_parameters()).replica_count
-        writer = ArchiveWriter(ArchiveClient(connection.storage, pool.secret), replica_count)
-        await writer.list_holders()
+        writer = await create_archive_writer(connection, pool)
         await archive_private_files(writer, pool.path, writer.write_quorum, changed_path)
     await connection.wait_for_archive()  # the coordinator then keeps a copy of the files
 

@@ -14,13 +14,12 @@ import msgspec
 from hearthline.operations.user_commands import run_user_command
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
-from hearthline.pool.settlement_files import get_settlement_path
+from hearthline.pool.settlement_files import TRANSFER_SUFFIX, get_settlement_path
 from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import RecordedSettlement
 
-_TRANSFER_SUFFIX = ".transfer"
 _OUTPUT_SUFFIX = ".output"
 _MAX_TRANSFER_ID_LENGTH = 256
 
@@ -53,7 +52,7 @@ def pay_settlement(
     keeps `settlement` unreported if this raises.
     """
     json_path = get_settlement_path(pool, settlement.number).absolute()
-    path = json_path.with_suffix(_TRANSFER_SUFFIX)
+    path = json_path.with_suffix(TRANSFER_SUFFIX)
     record = _read_record(path) if path.exists() else _TransferRecord(settlement.root)
     if record.root != settlement.root:
         raise HearthlineError(
@@ -137,7 +136,7 @@ def _record_transfer(path: Path, record: _TransferRecord, transfer_id: str) -> s
             f"a transfer ID has 1 to {_MAX_TRANSFER_ID_LENGTH} printable characters, unlike "
             f"{transfer_id!r:.80}"
         )
-    for other_path in path.parent.glob(f"settlement-*{_TRANSFER_SUFFIX}"):
+    for other_path in path.parent.glob(f"settlement-*{TRANSFER_SUFFIX}"):
         if _read_record(other_path).transfer_id == transfer_id:
             raise HearthlineError(f"the transfer ID {transfer_id!r} is that of {other_path.stem}")
     record.transfer_id = transfer_id

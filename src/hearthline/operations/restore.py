@@ -2,36 +2,45 @@
 
 import asyncio
 import shutil
-import sqlite3
 from collections.abc import Iterator
-from contextlib import closing, contextmanager, suppress
-from datetime import UTC, datetime
+from contextlib import contextmanager, suppress
 from pathlib import Path
-from typing import NamedTuple
 
 import aiohttp
 import msgspec
 
 from hearthline.client.sessions import create_session, is_node_running
 from hearthline.client.storage import StorageClient
-from hearthline.client.storage_transport import HEALTH_DETAILS_PATH
 from hearthline.coordinator.database import DATABASE_FILE_NAME
-from hearthline.coordinator.log_archive_formats import OpenRound, StateObject, read_round_slots
+from hearthline.coordinator.log_archive_formats import Progress, StateObject
 from hearthline.coordinator.restore import (
-    HeldOutPolicy,
     LostHistory,
     compute_fence,
     rebase_database,
 )
-from hearthline.operations.administration import fetch_storage_reports
+from hearthline.operations.administration import fetch_seen_round
 from hearthline.operations.archive_download import (
     build_archived_config,
     download_database,
-    download_private_files,
     download_public_files,
 )
 from hearthline.operations.archive_search import ArchiveSearch
-from hearthline.operations.backup import GENESIS_COPY, STORE_PATTERNS, Manifest, read_manifest
+from hearthline.operations.backup import GENESIS_COPY, read_manifest
+from hearthline.operations.restore_files import (
+    check_other_stored_files,
+    list_missing_files,
+    list_missing_keys,
+    reset_job_parameters,
+    restore_private_files,
+    write_settlement_files,
+)
+from hearthline.operations.restore_source import (
+    RestoreOptions,
+    bound_lost_history,
+    describe_state,
+    is_backup_later,
+    is_fork,
+)
 from hearthline.pool import directory as layout
 from hearthline.pool import files, segments
 from hearthline.pool.config import PoolConfig, convert_config, get_configured_name, write_config
@@ -41,7 +50,12 @@ from hearthline.pool.directory import PoolDirectory, read_secret
 from hearthline.pool.jobs import read_job_records
 from hearthline.pool.keys import load_key
 from hearthline.pool.object_store import ObjectStoreConfig
-from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY, UNREPORTED_SUFFIX
+from hearthline.pool.operator_record import (
+    read_operator_record,
+    select_ended_stakes,
+    write_operator_record,
+)
+from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
 from hearthline.pool.toml_file import read_table
 from hearthline.protocol.crypto import Digest, PublicKey, get_public_key
 from hearthline.protocol.errors import HearthlineError
@@ -49,20 +63,6 @@ from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.pool_state import PoolState
 
 _STAGING_DIRECTORY = ".restore"
-
-
-class RestoreOptions(NamedTuple):
-    """Where to look besides the pool directory, and what to assume without a complete archive."""
-
-    backup_path: Path | None = None
-    storage_urls: tuple[str, ...] = ()
-    object_store: ObjectStoreConfig | None = None
-    pool_id: Digest | None = None  # spares the search of the whole bucket
-    secret_path: Path | None = None
-    is_archive_current: bool = False  # stated by the operator, where the copies do not prove it
-    last_opened_round: int | None = None
-    is_planned_move: bool = False  # nothing followed the backup, and no disk is rolled back
-    held_out_policy: HeldOutPolicy = HeldOutPolicy.DISCARD
 
 
 class RestoreResult(msgspec.Struct, frozen=True):
@@ -75,6 +75,9 @@ class RestoreResult(msgspec.Struct, frozen=True):
     future_skip_count: int  # the most held-out batches of each segment that is not published yet
     unconfirmed_keys: list[PublicKey]  # whose stakes need `ConfirmStakes`
     missing_files: list[str]  # in the pool directory
+    missing_keys: list[PublicKey]  # of the operator's own validators and reference workers
+    unproven_state: str | None = None  # describes a complete archive whose copies do not prove it
+    notes: list[str] = []  # on files that the operator should check
 
 
 class _ArchiveChangedError(HearthlineError):
@@ -85,8 +88,8 @@ class _ArchiveChangedError(HearthlineError):
 async def restore_pool(pool_path: Path, options: RestoreOptions) -> RestoreResult:
     """Restore into `pool_path`: a new directory, or the pool's own without coordinator data.
 
-    Intact files are kept, pool.toml included. The latest state of the archive is used if no later
-    one can exist. Otherwise the later of that state and the backup is, with `last_opened_round`.
+    Intact files are kept, pool.toml included. The later of the archive's latest state and the
+    backup is used. Unless nothing can have followed that state, `last_opened_round` is required.
     """
     with suppress(_ArchiveChangedError):  # the first attempt's fence stops further changes
         return await _attempt_restore(pool_path, options)
@@ -104,24 +107,27 @@ async def _attempt_restore(pool_path: Path, options: RestoreOptions) -> RestoreR
     async with create_session(_find_ca_file(pool_path, config)) as session:
         search = ArchiveSearch(read_secret(secret_path), session)
         archived = await _search_archive(search, pool_path, config, options)
-        if archived and backup_path and _is_fork(archived, backup_path):
+        if archived and is_fork(archived, pool_path, backup_path):
+            search.failures["the archive"] = "it is of a pool that has started again; use a backup"
             archived = None
         if archived and config_path != pool_path / layout.CONFIG_FILE:
-            config_path, config = None, build_archived_config(archived, options.object_store)
+            config_path, config = None, build_archived_config(archived, search)
         pool_id = manifest.pool_id if manifest else archived and archived.pool_id
         if not (config and pool_id):
             failures = "".join(f"; {url}: {text}" for url, text in search.failures.items())
             raise HearthlineError(f"no log archive was found{failures}")
         await _check_target(pool_path, pool_id, config, session)
-        seen_round = await _fetch_seen_round(config, session)
-        archived, history = _choose_source(search, archived, manifest, seen_round, options)
+        seen_round = await fetch_seen_round(StorageClient(config.storage_nodes, session=session))
+        history = bound_lost_history(search, archived, manifest, seen_round, pool_path, options)
+        backup = (manifest, backup_path) if manifest and backup_path else None
+        uses_backup = bool(backup and (not archived or is_backup_later(search, archived, *backup)))
         if archived and history.is_complete:
             _check_storage_names(archived, config, pool_path)
         with _create_staging_directory(pool_path, config) as path:
-            await download_private_files(search, pool_path)
-            if backup_path and manifest:
-                _copy_missing_files(manifest, backup_path, pool_path)
-            if archived:
+            await restore_private_files(search, backup, pool_path, prefers_backup=uses_backup)
+            if manifest:
+                check_other_stored_files(manifest, pool_path)
+            if archived and not uses_backup:
                 files.write_atomically(path / layout.GENESIS_FILE, archived.genesis_json)
                 await download_database(search, archived, path / DATABASE_FILE_NAME)
             elif backup_path:
@@ -141,8 +147,14 @@ async def _attempt_restore(pool_path: Path, options: RestoreOptions) -> RestoreR
                 segments.adopt_logged_segments(
                     pool_path, state.list_all_segments(), state.batch_usage.used_counts
                 )
-            _install_state(inputs, state, pool_path)
-    return _build_result(inputs, state, pool_path, history)
+            write_settlement_files(inputs, len(state.settled_rounds), pool_path)
+            assignments = _install_state(inputs, state, pool_path, history, backup_path)
+    notes = _list_notes(inputs, pool_path, assignments, search.object_store)
+    if uses_backup and not (pool_path / layout.PUBLIC_DIRECTORY / state.model.digest).exists():
+        notes.append(f"the backup lacks the latest model, {state.model.digest}; see `pool rebuild`")
+    unproven_state = describe_state(archived) if archived and history.is_unproven else None
+    result = _build_result(inputs, state, pool_path, history)
+    return msgspec.structs.replace(result, unproven_state=unproven_state, notes=notes)
 
 
 def _find_ca_file(pool_path: Path, config: PoolConfig | None) -> Path | None:
@@ -171,75 +183,6 @@ async def _search_archive(
             )
         state = await search.find_state()
     return state
-
-
-def _is_fork(archived: StateObject, backup_path: Path) -> bool:
-    """Return whether the archive is of a pool that has started again from empty disks."""
-    uri = f"{(backup_path / DATABASE_FILE_NAME).absolute().as_uri()}?immutable=1"
-    with closing(sqlite3.connect(uri, uri=True)) as connection:
-        slots = read_round_slots(connection, archived.progress.final_round_number)
-    archived_slots = archived.ledger.round_slots
-    return any(archived_slots.get(number, slot) != slot for number, slot in slots.items())
-
-
-def _choose_source(
-    search: ArchiveSearch,
-    archived: StateObject | None,
-    manifest: Manifest | None,
-    seen_round: int,
-    options: RestoreOptions,
-) -> tuple[StateObject | None, LostHistory]:
-    """Return the archived state, or None for the backup, and what may have followed it."""
-    seen_round = max(seen_round, search.seen_round_number)
-    backup_round = manifest.opened_round_number if manifest else 0
-    last_round = options.last_opened_round
-    problem = "no storage node or bucket that answers has this pool's archive"
-    remedy = "Start all storage nodes and retry"
-    if archived is not None:
-        next_round = archived.progress.next_round_number
-        doubt = search.describe_doubt(archived, trusts_disks=options.is_planned_move)
-        if (min_round := max(seen_round, backup_round, last_round or 0)) > next_round:
-            problem = f"it ends before round {next_round}, but {min_round} has opened"
-        elif doubt and not options.is_archive_current:
-            problem = doubt
-            remedy = (
-                f"{_describe_state(archived)} Pass --archive-is-current if these copies were "
-                "written until the pool stopped and no disk was rolled back, as when all nodes "
-                "stopped or rebooted together. Otherwise, start any stopped storage nodes and retry"
-            )
-        else:
-            return archived, LostHistory(
-                next_round,
-                is_complete=True,
-                is_unproven=doubt is not None,
-                keeps_credentials=True,
-                open_round=archived.open_round,
-            )
-        if next_round <= backup_round:
-            archived = None
-    if last_round is None:
-        raise HearthlineError(
-            f"the log archive does not tell which rounds have opened: {problem}. {remedy}. "
-            "If they are lost, name the bucket as s3://BUCKET, or pass "
-            "--last-opened-round with the highest round number in the nodes' logs or in the output "
-            "of an earlier restore, plus 1"
-        )
-    policy = HeldOutPolicy.NO_LATER_DATA if options.is_planned_move else options.held_out_policy
-    return archived, LostHistory(
-        max(last_round if last_round >= seen_round else seen_round + 1, search.fenced_round_number),
-        keeps_credentials=options.is_planned_move,
-        held_out_policy=policy,
-        open_round=archived.open_round if archived else OpenRound(),
-    )
-
-
-def _describe_state(archived: StateObject) -> str:
-    time = datetime.fromtimestamp(archived.unix_time_s, UTC)
-    return (
-        f"The latest state is of {time:%Y-%m-%d %H:%M:%S} UTC, with final round "
-        f"{archived.progress.final_round_number} and {len(archived.ledger.settlement_slots)} "
-        "settlement(s)."
-    )
 
 
 def _check_storage_names(archived: StateObject, config: PoolConfig, pool_path: Path) -> None:
@@ -286,10 +229,26 @@ def _list_public_blobs(inputs: PoolDirectory, state: PoolState, pool_path: Path)
     return blobs
 
 
-def _install_state(inputs: PoolDirectory, state: PoolState, pool_path: Path) -> None:
-    """Write the genesis record last, because no node starts without it."""
+def _install_state(
+    inputs: PoolDirectory,
+    state: PoolState,
+    pool_path: Path,
+    history: LostHistory,
+    backup_path: Path | None,
+) -> list[str]:
+    """Write the genesis record last, because no node starts without it.
+
+    Return the assignments that have changed the parameters in pool.toml.
+    """
     if not (config_path := pool_path / layout.CONFIG_FILE).exists():
         files.copy_file(inputs.config_path, config_path)
+    assignments = reset_job_parameters(inputs, state, pool_path, is_complete=history.is_complete)
+    record = read_operator_record(path for path in (pool_path, backup_path) if path)
+    # The versions of a lost history must not outrank those of the restored pool.
+    version = min(record.log_version, Progress(state.next_round_number).format_version(0))
+    ended_stakes = select_ended_stakes(state.stakes)
+    record = msgspec.structs.replace(record, log_version=version, ended_stakes=ended_stakes)
+    write_operator_record(pool_path, record)
     versions = {node.name: node.token_version for node in state.storage_nodes}
     for table in inputs.config.storage:
         if table.token_version != versions[table.name]:
@@ -306,6 +265,23 @@ def _install_state(inputs: PoolDirectory, state: PoolState, pool_path: Path) -> 
         path = pool_path / layout.NODES_DIRECTORY / node.name / DATABASE_FILE_NAME
         files.copy_file(inputs.path / DATABASE_FILE_NAME, path)
     files.copy_file(inputs.path / layout.GENESIS_FILE, pool_path / layout.GENESIS_FILE)
+    return assignments
+
+
+def _list_notes(
+    inputs: PoolDirectory,
+    pool_path: Path,
+    assignments: list[str],
+    object_store: ObjectStoreConfig | None,
+) -> list[str]:
+    notes = []
+    if assignments:
+        notes.append(f"pool.toml now has the restored job's {', '.join(assignments)}")
+    if object_store and not inputs.config.object_store:
+        notes.append(f"pool.toml lacks the storage nodes' [object_store] {object_store.bucket}")
+    if paths := sorted(pool_path.glob(layout.KEY_PATTERNS[1])):
+        notes.append(f"nodes have had other keys, which are in {', '.join(map(str, paths))}")
+    return notes
 
 
 def _build_result(
@@ -316,16 +292,6 @@ def _build_result(
         {segment.held_out_root for segment in state.list_all_segments()},
     )
     skip_counts = [count for root, count in usage.used_counts.items() if root not in roots]
-    jobs = state.list_jobs(inputs.genesis)
-    base_files = {blob: None for job in jobs for blob in job.model.base_files.values()}
-    names = [f"{layout.PUBLIC_DIRECTORY}/{blob.digest}" for blob in base_files]
-    for segment in state.list_all_segments():
-        names.append(f"{layout.PUBLIC_DIRECTORY}/{segment.training.digest}")
-        names.append(f"{layout.HELD_OUT_DIRECTORY}/{segment.held_out_digest}")
-        names.append(f"{layout.CORPUS_DIRECTORY}/{segment.held_out_digest}.json")
-    if tls := inputs.config.tls:  # its paths start at the staging directory
-        paths = (Path(name) for name in msgspec.structs.astuple(tls) if name)
-        names += (str(path).removeprefix(f"{inputs.path}/") for path in paths)
     return RestoreResult(
         state.final_round_number,
         state.next_round_number,
@@ -333,26 +299,9 @@ def _build_result(
         state.remaining_round_count,
         max([usage.lost_batch_count, *skip_counts]),
         sorted(key for key, stake in state.stakes.items() if stake.unconfirmed),
-        [name for name in names if not (pool_path / name).exists()],
+        list_missing_files(inputs, state, pool_path),
+        list_missing_keys(inputs, state, pool_path),
     )
-
-
-def _copy_missing_files(manifest: Manifest, backup_path: Path, pool_path: Path) -> None:
-    """Copy the files that `pool_path` lacks, or that do not match their digests."""
-    for pattern in STORE_PATTERNS:
-        for path in pool_path.glob(pattern):
-            if (name := path.relative_to(pool_path).as_posix()) not in manifest.files:
-                files.check_stored_file(path)
-            elif files.compute_file_digest(path) != path.name:
-                files.copy_file(backup_path / name, path)
-    # A directory with a settlement's JSON file knows whether it has reported that settlement, so
-    # the marker is copied only before that file.
-    staged_names = {DATABASE_FILE_NAME, GENESIS_COPY, layout.CONFIG_FILE}
-    for name in sorted(manifest.files.keys() - staged_names, reverse=True):
-        path = pool_path / name
-        is_outdated = path.suffix == UNREPORTED_SUFFIX and path.with_suffix(".json").exists()
-        if not (path.exists() or is_outdated):
-            files.copy_file(backup_path / name, path)
 
 
 async def _check_target(
@@ -374,16 +323,6 @@ async def _check_target(
     for url, has_answered in zip(urls, answers, strict=True):
         if has_answered:
             raise HearthlineError(f"the coordinator at {url} is running; stop it first")
-
-
-async def _fetch_seen_round(config: PoolConfig, session: aiohttp.ClientSession) -> int:
-    """Return the highest round that a running storage node of any release has seen."""
-    storage = StorageClient(config.storage_nodes, session=session)
-    # Without a coordinator, every node is unhealthy. Earlier releases have only `/healthz`.
-    reports = await fetch_storage_reports(storage, storage.urls, HEALTH_DETAILS_PATH)
-    reports |= await fetch_storage_reports(storage, storage.urls.keys() - reports.keys())
-    numbers = (max(item.round_number, item.highest_round_number) for item in reports.values())
-    return max(numbers, default=0)
 
 
 def _has_coordinator_data(pool_path: Path, directory: Path) -> bool:

@@ -5,15 +5,15 @@ from collections.abc import Callable
 from pathlib import Path
 from typing import NamedTuple
 
-import msgspec
-
-from hearthline.operations.connection import PoolClients
+from hearthline.operations.connection import PoolClients, archive_directory
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import lock_file, sync_path, write_atomically
 from hearthline.pool.settlement_files import (
+    TRANSFER_SUFFIX,
     UNREPORTED_SUFFIX,
     find_last_settlement_file,
     get_settlement_path,
+    write_settlement_file,
 )
 from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.entries import RecordSettlement
@@ -74,6 +74,10 @@ async def settle_vested_rewards(
             history = await coordinator.get_settlement_history()
         number, is_new = len(history.settlements), False
         unaddressed_amount = 0
+        for earlier_number in range(1, number):  # a backup's restore needs them without a gap
+            if not (path := get_settlement_path(pool, earlier_number)).exists():
+                earlier = await fetch_recorded_settlement(connection, earlier_number)
+                write_settlement_file(path, earlier)
         if number and history.settlements[-1].is_paid:
             exported, _ = await _write_settlement(connection, pool, number)
             unaddressed_amount = sum(item.amount for item in exported.payments if not item.address)
@@ -90,9 +94,22 @@ async def settle_vested_rewards(
         history = await coordinator.get_settlement_history()
         result = SettleResult(settlement, csv_path, is_new, history, unaddressed_amount)
         report_result(result)
+        if csv_path.with_suffix(TRANSFER_SUFFIX).exists():
+            await _archive_transfer(connection, pool, number)
         _get_unreported_path(pool, number).unlink()
         sync_path(csv_path.parent)
         return result
+
+
+async def _archive_transfer(connection: PoolClients, pool: PoolDirectory, number: int) -> None:
+    try:
+        await archive_directory(connection, pool)
+    except RefusedError as error:
+        raise RefusedError(
+            error.code,
+            f"settlement {number} is paid, but its transfer ID is not archived yet "
+            f"({error.refusal.message}); repeat `settle`, which will not pay it again",
+        ) from error
 
 
 def _get_unreported_path(pool: PoolDirectory, number: int) -> Path:
@@ -179,7 +196,7 @@ async def _write_settlement(
     path = get_settlement_path(pool, number)
     if not settlement.is_paid:
         write_atomically(path.with_suffix(".csv"), format_settlement_csv(settlement).encode())
-    write_atomically(path, msgspec.json.encode(settlement) + b"\n")
+    write_settlement_file(path, settlement)
     return settlement, path.with_suffix(".csv")
 
 

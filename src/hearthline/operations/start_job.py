@@ -30,7 +30,7 @@ from hearthline.pool import files, segments
 from hearthline.pool.config_editing import (
     check_parameters,
     list_assigned_names,
-    locate_parameter,
+    list_assignments,
     override_parameters,
     write_parameters,
 )
@@ -256,7 +256,7 @@ def _build_record(
     return JobRecord(
         job=replace(job, number=len(view.jobs) + 1),
         request_digest=request_digest,
-        assignments=(*assignments, *_list_assignments(parameters, [*_RESET_NAMES, *names])),
+        assignments=(*assignments, *list_assignments(parameters, [*_RESET_NAMES, *names])),
         compared_digests=frozenset(item.segment.held_out_digest for item in stored),
         shared_batch_counts={root: n for root, n in others.shared_batch_counts.items() if n},
     )
@@ -272,21 +272,10 @@ def reset_parameters(
     has_exact_windows = not current.sequence_replay_us
     names = _RESET_NAMES if has_exact_windows else (*_RESET_NAMES, *_WINDOW_NAMES)
     parameters = override_parameters(
-        reset_new_task_steps(current), [*_list_assignments(Parameters(), names), *assignments]
+        reset_new_task_steps(current), [*list_assignments(Parameters(), names), *assignments]
     )
     fixed_names = {*list_changed_names(parameters), *list_assigned_names(assignments), *_PAY_NAMES}
     return parameters, fixed_names.union(_WINDOW_NAMES if has_exact_windows else ())
-
-
-def _list_assignments(parameters: Parameters, names: Sequence[str]) -> list[str]:
-    """Return NAME=VALUE for each of `names`."""
-    assignments = []
-    for name in names:
-        value = msgspec.to_builtins(parameters)
-        for part in locate_parameter(name):
-            value = value[part]
-        assignments.append(f"{name}={msgspec.json.encode(value).decode()}")
-    return assignments
 
 
 async def _upload_blobs(pool_path: Path, blobs: Sequence[BlobRef], connection: PoolClients) -> None:
@@ -338,7 +327,7 @@ async def _finish_job(
     if not is_new:  # the first call may have ended before it wrote pool.toml
         names = [item.partition("=")[0].strip() for item in record.assignments]
         async with files.lock_file(pool.path / layout.CONFIG_LOCK_FILE):
-            assignments = _list_assignments(await coordinator.get_parameters(), names)
+            assignments = list_assignments(await coordinator.get_parameters(), names)
             write_parameters(pool.config_path, assignments)
     segments.mark_segments_logged(pool.path, [record.job.data])
     await archive_directory(connection, pool, segments.get_record_path(pool.path, record.job.data))

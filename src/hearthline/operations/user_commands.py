@@ -2,12 +2,16 @@
 
 import os
 import subprocess
+import sys
 from collections.abc import Mapping
 from typing import IO
 
 from hearthline.protocol.errors import HearthlineError
 
 _STDERR_DESCRIPTOR = 2
+# By default, a shell reports only the exit code of its last program.
+_BASH_COMMAND = ("bash", "-e", "-o", "pipefail", "-c")
+_IS_WINDOWS = sys.platform == "win32"
 
 
 def run_user_command(
@@ -15,17 +19,17 @@ def run_user_command(
 ) -> None:
     """Run `command` in the shell, with each of `variables` in HEARTHLINE_<NAME>; None is empty.
 
-    No value becomes part of the shell's input. Standard output goes to `output_file`, which the
-    command keeps open even if it redirects its output, or else to standard error, so that it does
-    not mix with the caller's JSON.
+    It fails if any of its programs fails, also within a pipeline. No value becomes part of the
+    shell's input. Standard output goes to `output_file`, which the command keeps open even if it
+    redirects its output, or else to standard error, so that it does not mix with the caller's JSON.
     """
     environment = os.environ | {
         f"HEARTHLINE_{name.upper()}": "" if value is None else str(value)
         for name, value in variables.items()
     }
     exit_code = subprocess.call(
-        command,
-        shell=True,
+        command if _IS_WINDOWS else [*_BASH_COMMAND, command],
+        shell=_IS_WINDOWS,
         env=environment,
         stdout=output_file or _STDERR_DESCRIPTOR,
         pass_fds=[output_file.fileno()] if output_file else [],

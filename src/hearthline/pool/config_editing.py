@@ -137,6 +137,17 @@ def list_assigned_names(assignments: Iterable[str]) -> list[str]:
     return [item.partition("=")[0].strip().rpartition(".")[2] for item in assignments]
 
 
+def list_assignments(parameters: Parameters, names: Iterable[str]) -> list[str]:
+    """Return NAME=VALUE for each of `names`."""
+    assignments = []
+    for name in names:
+        value = msgspec.to_builtins(parameters)
+        for part in locate_parameter(name):
+            value = value[part]
+        assignments.append(f"{name}={msgspec.json.encode(value).decode()}")
+    return assignments
+
+
 def _read_document(path: Path) -> Any:
     read_config(path)
     return tomlkit.parse(path.read_text(encoding="utf-8-sig"))

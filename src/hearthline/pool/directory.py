@@ -26,6 +26,9 @@ CHAT_TEMPLATE_FILE = f"{CORPUS_DIRECTORY}/chat_template.jinja"
 DATA_LOCK_FILE = "data.lock"
 CONFIG_LOCK_FILE = "config.lock"
 NODES_DIRECTORY = "nodes"
+# The second is for a node's other keys, which a restore puts beside the one that it uses.
+KEY_PATTERNS = (f"{NODES_DIRECTORY}/*/key", f"{NODES_DIRECTORY}/*/key-{'[0-9a-f]' * 16}")
+JOINED_DIRECTORY = "joined"
 TOKENS_DIRECTORY = "tokens"
 UNSTARTED_FILE = "unstarted"  # from `init` until a coordinator first reads pool.toml
 
@@ -111,7 +114,7 @@ class PoolDirectory:
 
     def get_joined_marker(self, name: str) -> Path:
         """Return the file that keeps `up` from starting node `name`, which runs elsewhere."""
-        return self.path / "joined" / name
+        return self.path / JOINED_DIRECTORY / name
 
     def list_node_names(self, prefix: str) -> list[str]:
         """Return the names `prefix`-N of the node directories that hold a key, ordered by N."""

@@ -7,7 +7,7 @@ never delete, and a delayed write cannot undo a later one. See journal/log-archi
 import os
 import re
 import threading
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from contextlib import suppress
 from pathlib import Path
 from typing import NamedTuple
@@ -58,6 +58,11 @@ def select_latest_versions(names: Iterable[ObjectName]) -> dict[str, str]:
     return dict(sorted(names))
 
 
+def get_log_version(versions: Mapping[str, str]) -> str:
+    """Return how far into the log the objects with `versions`, by slot, reach; empty if nowhere."""
+    return max(versions.get(slot, "") for slot in (STATE_SLOT, ADDRESSES_SLOT))
+
+
 class ObjectCipher:
     """Compresses and encrypts objects under a key that derives from the pool's `secret`."""
 
@@ -88,12 +93,23 @@ class ObjectDirectory:
     def __init__(self, node_directory: Path, name: str = LOG_ARCHIVE_DIRECTORY) -> None:
         self._path = node_directory / name
         self._lock = threading.Lock()  # a listing during a replacement could miss both versions
+        self._stamp_path = node_directory / f"{name}.stamp"
+        # Whether the directory is the one that acknowledged the objects, not an earlier copy of it.
+        self.is_original = False
+        with suppress(OSError):
+            self.is_original = self._stamp_path.read_bytes() == self._compute_stamp()
+
+    def mark_original(self) -> None:
+        """Record that the directory has a current state, and keep recording its changes."""
+        self.is_original = True
+        self._update_stamp()
 
     def prepare_directory(self) -> None:
         """Create the directory, and delete the files of interrupted writes."""
         self._path.mkdir(exist_ok=True)
         sync_path(self._path.parent)
         remove_temporary_files(self._path)
+        self._update_stamp()
 
     def list_versions(self) -> dict[str, str]:
         """Return the highest version of each slot."""
@@ -120,11 +136,24 @@ class ObjectDirectory:
         write_atomically(self._path / str(name), blake3(data).digest() + data, 0o600)
         with self._lock:
             for outdated in sorted(self._list_names(name.slot))[:-1]:
-                self.delete_object(outdated)
+                (self._path / str(outdated)).unlink(missing_ok=True)
+        self._update_stamp()
 
     def delete_object(self, name: ObjectName) -> None:
         """Delete the object `name`, if it exists."""
         (self._path / str(name)).unlink(missing_ok=True)
+        self._update_stamp()
+
+    def _compute_stamp(self) -> bytes:
+        """No tool that copies files can set these, so only a snapshot of the device keeps them."""
+        status = self._path.stat()
+        return b"%d %d\n" % (status.st_ino, status.st_ctime_ns)
+
+    def _update_stamp(self) -> None:
+        """It needs no fsync: without a matching stamp, a restore only asks for more evidence."""
+        if self.is_original:
+            with self._lock, suppress(OSError):
+                self._stamp_path.write_bytes(self._compute_stamp())
 
     def _list_names(self, slot: str = "*") -> list[ObjectName]:
         names = (parse_object_name(path.name) for path in self._path.glob(f"{slot}.*"))

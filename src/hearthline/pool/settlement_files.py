@@ -6,6 +6,7 @@ from pathlib import Path
 import msgspec
 
 from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.files import write_atomically
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.settlements import (
     RecordedSettlement,
@@ -15,6 +16,7 @@ from hearthline.protocol.ledger.settlements import (
 
 SETTLEMENTS_DIRECTORY = "settlements"
 UNREPORTED_SUFFIX = ".unreported"  # of a marker that exists until `settle` has printed its result
+TRANSFER_SUFFIX = ".transfer"  # of the record of the payment
 
 
 def get_settlement_path(pool: PoolDirectory, number: int) -> Path:
@@ -22,9 +24,19 @@ def get_settlement_path(pool: PoolDirectory, number: int) -> Path:
     return pool.path / SETTLEMENTS_DIRECTORY / f"settlement-{number:04}.json"
 
 
+def write_settlement_file(path: Path, settlement: RecordedSettlement) -> None:
+    """Write the signed JSON file of `settlement` to `path`."""
+    write_atomically(path, msgspec.json.encode(settlement) + b"\n")
+
+
 def find_last_settlement_file(pool: PoolDirectory) -> int:
     """Return the highest number among the settlement files, or 0."""
-    paths = (pool.path / SETTLEMENTS_DIRECTORY).glob("settlement-*.json")
+    return find_last_settlement_number(pool.path)
+
+
+def find_last_settlement_number(path: Path) -> int:
+    """Like `find_last_settlement_file`, for a backup or a directory that is no pool's yet."""
+    paths = (path / SETTLEMENTS_DIRECTORY).glob("settlement-*.json")
     suffixes = (path.stem.removeprefix("settlement-") for path in paths)
     return max((int(suffix) for suffix in suffixes if suffix.isdecimal()), default=0)
 

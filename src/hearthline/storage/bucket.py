@@ -47,6 +47,7 @@ class Bucket:
     """Every failure of the server becomes the refusal `unavailable`."""
 
     def __init__(self, config: ObjectStoreConfig, pool_id: Digest) -> None:
+        self.config = config
         missing_names = [name for name in _CREDENTIAL_VARIABLES if not os.environ.get(name)]
         if missing_names and not config.use_instance_role:
             raise HearthlineError(

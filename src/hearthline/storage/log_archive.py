@@ -124,6 +124,8 @@ class LogArchiveService:
             self._context.peers.urls,
             has_received_state,
             self._round_file.first_round_number,
+            self._directory.is_original,
+            self._bucket.config if self._bucket else None,
         )
         return service.encode_response(listing)
 
@@ -145,6 +147,8 @@ class LogArchiveService:
         if await self._disk.run_read(partial(self._directory.is_fenced, name)):
             message = "the pool was restored, so this coordinator is outdated; move its data away"
             raise RefusedError(ErrorCode.UNAVAILABLE, message)
+        if name.slot == STATE_SLOT and not self._directory.is_original:
+            await self._disk.run_operation(self._directory.mark_original)
         self._has_received_state |= name.slot == STATE_SLOT
         self._write_count = write_count = self._write_count + 1
         self._notifier.notify_all()
