@@ -26,4 +26,5 @@ digest.
 **Cost.** Not measured; a few comparisons per round.
 
 **Test.** In `tests/operations/test_forged_records.py`, the tests of extensions and deadlines.
-`test_audit_that_is_omitted_with_its_replays_must_be_trusted` and `test_extension_must_be_trusted` assert the limit.
+`test_extension_must_be_trusted` asserts the limit. `test_failed_audit_cannot_be_omitted_with_its_replays` is expected to fail: if validators
+kept signed receipts for their reports, as workers do for commits, an omitted report would show. That has not been built.

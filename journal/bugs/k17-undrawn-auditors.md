@@ -30,7 +30,8 @@ vote gives at most 0.3% per round for a first audit, by calculation. Two adjacen
 held pay, nearly always exist. `verify` cannot recompute the offset, which depends on the timing of audits that are still
 secret. An offset derived from the shard would give up the balance above, and still leave the choice of the round.
 A limit on each validator's replays per round would not help, since colluders can sign any round. And whoever holds the pool secret
-can tell an ally which of its updates will be audited, which leaves no trace in any record. `test_offset_of_an_audit_must_be_trusted` asserts the limit.
+can tell an ally which of its updates will be audited, which leaves no trace in any record. 
+`test_operator_cannot_choose_the_offset_of_an_audit` is expected to fail, since an offset from the committed seed would remove the first choice.
 
 **Cost.** Up to 11% fewer audits per round in the table. An unfinished audit keeps its round's validator keys in the
 checkpoint. One that is unfinished at the upgrade starts again, and its earlier replays are not paid.

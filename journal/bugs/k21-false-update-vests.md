@@ -7,7 +7,8 @@
   two were pending, even if the next rounds left most of the budget unused.
 - **Fix:** While all pending audits fit into ten rounds of the budget, each award has a separate account and vests only
   by its own replay. `verify` repeats that rule.
-- **Test:** `tests/protocol/test_separate_audits.py`. `tests/protocol/test_sampled_vesting.py` asserts the limit.
+- **Test:** `tests/protocol/test_separate_audits.py`. Beyond the budget, `test_no_key_vests_more_than_its_honest_updates_earned` in
+  `tests/protocol/test_sampled_vesting.py` is expected to fail: two designs below would pass it, each at a high price.
 
 ## Measured
 

@@ -107,9 +107,9 @@ def test_failed_audit_cannot_be_omitted_while_its_replays_are_paid(study):
     assert "no result" in omit_failed_audit(study, keeps_replays=True)
 
 
-def test_audit_that_is_omitted_with_its_replays_must_be_trusted(study):
-    """Lost reports give the same record."""
-    assert omit_failed_audit(study, keeps_replays=False) == ""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="k17-omissions-and-outages")
+def test_failed_audit_cannot_be_omitted_with_its_replays(study):
+    assert omit_failed_audit(study, keeps_replays=False)
 
 
 @pytest.mark.parametrize("is_carried", [False, True])
@@ -136,8 +136,8 @@ def test_audit_needs_its_drawn_auditors(is_passed, is_carried):
         assert f"the audit of {shard.worker}" in forge_record(study, record, change)
 
 
-def test_offset_of_an_audit_must_be_trusted():
-    """It depends on the timing of other audits, which are secret until they end."""
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="k17-undrawn-auditors")
+def test_operator_cannot_choose_the_offset_of_an_audit():
     study = create_study(40, replays_per_validator=4)
     study.run_round(WORKS)
     body = (record := study.run_round({})).body
@@ -149,7 +149,7 @@ def test_offset_of_an_audit_must_be_trusted():
         for key, report in zip(colluder_keys, audit.reports, strict=False)
     )
     forged = replace(audit, draw=replace(audit.draw, offset=offset), reports=reports)
-    assert forge_record(study, record, ("body.evidence.audits.0", lambda _: forged)) == ""
+    assert forge_record(study, record, ("body.evidence.audits.0", lambda _: forged))
 
 
 @pytest.mark.parametrize("validator_count", [10, 30])

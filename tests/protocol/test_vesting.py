@@ -57,7 +57,7 @@ def test_half_of_an_audited_amount_is_held_until_the_next_pass():
     add_awards(ledger, {4: 200, 5: 200})
     assert run_audit(ledger, 6) == (2, 300, 0)
     assert run_audit(ledger, 7) == (6, 200, 0)
-    assert replace(ledger, failed_keys=[]) == VestingLedger()
+    assert ledger == VestingLedger()
 
 
 def test_small_held_amount_does_not_reduce_the_auditor_count():
@@ -66,7 +66,7 @@ def test_small_held_amount_does_not_reduce_the_auditor_count():
     run_audit(ledger, 3)
     add_awards(ledger, {4: 500, 5: 500})
     assert run_audit(ledger, 6, is_passed=False) == (6, 0, 1001)
-    assert replace(ledger, failed_keys=[]) == VestingLedger()
+    assert ledger == VestingLedger(failed_keys=[KEY])
 
 
 def test_award_after_the_disclosure_of_a_target_does_not_vest_with_it():
@@ -112,7 +112,7 @@ def test_false_updates_lower_the_expected_pay_of_the_honest_ones(tranches):
                 target = start_audit(ledger, hash_tagged("test", trial, number)).target
                 audits = [AuditResult(target, target.round_number not in false_rounds)]
                 vested_amount += ledger.settle_round(number, SEED, [], audits, [])[0].vested
-        assert replace(ledger, failed_keys=[]) == VestingLedger()
+        assert ledger == VestingLedger(failed_keys=[] if audits[0].is_passed else [KEY])
     honest_amount = sum(max(0, amount) for amounts in tranches for amount in amounts)
     assert vested_amount / trial_count < 0.93 * honest_amount
 
@@ -199,7 +199,7 @@ def test_operator_can_waive_the_audits_of_a_round_that_cannot_be_replayed():
     assert ledger.waive_audits(1) == []
     assert [transfer.vested for transfer in ledger.waive_audits(2)] == [100]
     assert run_audit(ledger, 4, is_passed=False) == (6, 0, 50)
-    assert replace(ledger, failed_keys=[]) == VestingLedger()
+    assert ledger == VestingLedger(failed_keys=[KEY])
 
 
 @pytest.mark.parametrize(("newcomer_age", "is_newcomer_first"), [(16, True), (15, False)])

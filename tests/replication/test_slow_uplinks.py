@@ -8,18 +8,20 @@ from types import SimpleNamespace
 
 import pytest
 from msgspec.structs import replace
+from yarl import URL
 
 from devtools.faults.namespaces import enter_namespace, isolate_thread
 from devtools.faults.network import VirtualNetwork
 from hearthline.bench.addresses import build_config
 from hearthline.coordinator.replication import uplink
 from hearthline.coordinator.replication.certificates import write_credentials
-from hearthline.coordinator.replication.peers import PeerState, Stage
+from hearthline.coordinator.replication.peers import UPLINK_PROBE_PATH, PeerState, Stage
 from hearthline.coordinator.replication.supervisor import SLOW_UPLINK_REASON
-from hearthline.pool.config import EtcdConfig
+from hearthline.pool.config import EtcdConfig, find_free_ports
 from tests.support.liveness import wait_until
 from tests.support.log_cluster import SECRET, LogCluster, run_log_node
 from tests.support.markers import requires_virtual_hosts
+from tests.support.tcp_proxy import TcpProxy
 
 FAULTS = {
     "slow": lambda network, name: network.slow_link(name, "up", 4000),
@@ -64,6 +66,25 @@ def test_followers_keep_appending_when_the_uplink_of_the_leader_fails(tmp_path, 
         cluster.wait_for_appends([leader])
         for name in followers:
             assert SLOW_UPLINK_REASON not in cluster.get_log_path(name).read_text()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="proxy-hides-slow-leader")
+async def test_probe_measures_a_slow_uplink_behind_a_proxy(tmp_path):
+    with LogCluster(tmp_path, 3) as cluster:
+        cluster.start_members(cluster.member_names)
+        await asyncio.to_thread(cluster.wait_for_appends, cluster.member_names)
+        url, (port,) = URL(cluster.config.coordinators[0].supervisor_url), find_free_ports(1)
+        credentials = write_credentials(SECRET, {url.host}, tmp_path)
+        context = credentials.create_context(ssl.Purpose.SERVER_AUTH)
+        probe_url = str(url.with_port(port).with_path(UPLINK_PROBE_PATH))
+        async with TcpProxy(port, url.port) as proxy, asyncio.timeout(120):
+            while await uplink.measure_upload_s(probe_url, context, 1.0) is None:
+                await asyncio.sleep(0.1)
+            proxy.bytes_per_s = 30_000  # a probe then takes 9 s
+            wait_s = await uplink.measure_upload_s(probe_url, context, 3.0)
+    for name in cluster.names:
+        cluster.erase_disk(name)
+    assert wait_s is not None and wait_s >= 3.0
 
 
 async def test_peer_that_stops_reading_adds_no_network_time(tmp_path):

@@ -89,13 +89,15 @@ async def test_flood_of_invalid_uploads_is_refused_in_bounded_memory(tmp_path):
         codes = set()
 
         async def send_requests(message, length):
-            for _ in range(8):
+            answer_count = 0
+            while answer_count < 8:
                 reader, writer = await cluster.open_upload(NODE, "/v1/reveals", message, length)
                 with contextlib.closing(writer):
                     writer.write(submission.data[: 2**20])
                     code = (await read_raw_response(reader))["code"]
-                    if (message, code) != (forged, "overloaded"):  # beyond MAX_UNSIGNED_SIZE
-                        codes.add(code)
+                if (message, code) != (forged, "overloaded"):  # repeated beyond MAX_UNSIGNED_SIZE
+                    codes.add(code)
+                    answer_count += 1
 
         flood = asyncio.gather(*(send_requests(*request) for request in requests * 40))
         await cluster.upload_reveals([submission])
@@ -111,9 +113,14 @@ def released_buffers(monkeypatch):
     monkeypatch.setenv("MALLOC_MMAP_THRESHOLD_", "65536")
 
 
-@pytest.mark.usefixtures("released_buffers")
-async def test_memory_of_a_whole_round_is_less_than_one_update(tmp_path):
-    async with run_cluster(tmp_path, storage_count=2, value_count=20_000_000) as cluster:
+@pytest.mark.parametrize("has_default_allocator", [False, True])
+async def test_memory_of_a_whole_round_is_less_than_one_update(
+    tmp_path, request, has_default_allocator
+):
+    if not has_default_allocator:
+        request.getfixturevalue("released_buffers")
+    value_count = 50_000_000 if has_default_allocator else 20_000_000
+    async with run_cluster(tmp_path, storage_count=2, value_count=value_count) as cluster:
         initial_memory = psutil.Process(cluster.processes.get_pid(NODE)).memory_info().rss
         (submission,) = await cluster.reveal_before_seal(1)
         cluster.client = cluster.create_client(NODE)

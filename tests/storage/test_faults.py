@@ -28,7 +28,7 @@ async def test_reveals_and_reads_pass_a_failed_node(sized_cluster, fault):
 
 async def test_round_survives_the_loss_of_any_two_disks_right_after_its_receipts(tmp_path):
     async with run_cluster(tmp_path, storage_count=5) as cluster:
-        # Near the deadline, a receipt waits only briefly for a copy beyond the write quorum.
+        # With two nodes dead, a third that is descheduled for `storage_timeout_ms` is an outage.
         submissions = await cluster.reveal_before_seal(
             30, window_ms=5000, storage_timeout_ms=20_000
         )
@@ -40,14 +40,20 @@ async def test_round_survives_the_loss_of_any_two_disks_right_after_its_receipts
         assert (header.accepted_count, header.extension_ms) == (30, 0)
         for submission in submissions:
             assert await cluster.client.fetch_blob(submission.blob) == submission.data
-
-        def count_holders(blob):
-            holders = cluster.list_holders(blob, "candidate-*")
-            return len(holders | cluster.list_holders(blob, "permanent-0"))
-
         for blob in (header.model, header.velocity):
-            assert count_holders(blob) >= 2  # finality does not wait for a stalled third copy
-            await wait_until(lambda blob=blob: count_holders(blob) == 3)
+            holders = cluster.list_holders(blob, "candidate-*")
+            assert len(holders | cluster.list_holders(blob, "permanent-0")) == 3
+
+
+async def test_receipt_needs_three_copies_with_four_hosts(tmp_path):
+    async with run_cluster(tmp_path, storage_count=4) as cluster:
+        (submission,) = await cluster.open_reveal_window()
+        for name in cluster.names[2:]:
+            cluster.processes.kill_node(name)
+        with pytest.raises(RefusedError, match="unavailable"):
+            await cluster.put_message(
+                "storage-0", "/v1/reveals", submission.reveal, submission.data
+            )
 
 
 async def test_reveal_passes_two_unresponsive_nodes_in_a_row(tmp_path):
