@@ -294,7 +294,7 @@ def _draw_settings(rng: random.Random, scenario: Scenario) -> Scenario:
     scenario = replace(scenario, parameters=parameters)
     if rng.random() < 0.5:
         return replace(_close_windows_early(rng, scenario), rounds=scenario.rounds + 3)
-    return replace(scenario, rounds=scenario.rounds + 6)
+    return replace(scenario, rounds=scenario.rounds + 8)
 
 
 def _close_windows_early(rng: random.Random, scenario: Scenario) -> Scenario:
