@@ -35,8 +35,7 @@ def main():
             f"seed {seed}: passed; {len(config.coordinators)} coordinators, {len(config.storage)} "
             f"storage nodes, losses at {run.moments[:-1]}; {len(history.headers)} rounds, "
             f"{len(history.batch_uses)} batches, {len(history.settlements)} settlements, "
-            f"{len(history.deposits)} deposits, {len(history.segment_digests)} segments; "
-            f"ages of lost final rounds: {[round(age_s, 2) for age_s in history.lost_ages_s]} s",
+            f"{len(history.deposits)} deposits, {len(history.segment_digests)} segments",
             flush=True,
         )
     sys.exit(bool(failure_count))

@@ -130,6 +130,10 @@ async def has_archive_alert(client):
     return any("wait for the log archive" in alert["message"] for alert in alerts)
 
 
+async def is_waiting_for_archive(cluster):
+    return "archive the round" in ((await cluster.coordinator.get_status()).waiting_for or "")
+
+
 def start_isolated_coordinator(cluster, name):
     cluster.processes.kill_node(name)
     target = "tests.support.node_targets:run_coordinator_without_archive"
@@ -188,7 +192,7 @@ async def test_storage_learns_nothing_and_serves_only_the_holder_of_the_secret(t
             await cluster.coordinator.append_entries([entries.SetPaused(True)])
         paths = list(tmp_path.glob("nodes/storage-0/log-archive/*"))
         slots = [path.name.partition(".")[0] for path in paths]
-        assert {"state", "addresses"} < set(slots) and len(slots) == len(set(slots))
+        assert {"state", "checkpoint"} < set(slots) and len(slots) == len(set(slots))
         assert not any(b"a-private-address" in path.read_bytes() for path in paths)
 
         name = ObjectName(STATE_SLOT, list_versions(cluster, "storage-0")[STATE_SLOT])

@@ -33,6 +33,7 @@ from tests.operations.test_log_archive import (
     create_short_timeout_client,
     destroy_coordinator,
     is_bucket_current,
+    is_waiting_for_archive,
     kill_nodes,
     list_versions,
     read_restored_pool,
@@ -240,8 +241,9 @@ async def test_former_holders_do_not_vouch_after_replica_count_falls(tmp_path):
         await cluster.coordinator.append_entries([entries.SetParameters(parameters)])
         await set_address(cluster, "address", 1)
         kill_nodes(cluster, "coordinator-0")
-        holders = [name for name in cluster.names if "addresses" in list_versions(cluster, name)]
-        kill_nodes(cluster, *holders)
+        kill_nodes(
+            cluster, max(cluster.names, key=lambda name: list_versions(cluster, name)["state"])
+        )
         urls = tuple(cluster.client.urls.values())
         with pytest.raises(HearthlineError, match="stopped or empty may have had more"):
             await restore_copy(cluster, tmp_path / "new", storage_urls=urls)
@@ -308,8 +310,9 @@ async def test_returning_coordinator_does_not_overwrite_the_restored_state(tmp_p
         cluster.processes.resume_node("coordinator-0")
         client = create_short_timeout_client(cluster)
         await check_refusal(lambda: client.append_entries([entries.SetPaused(False)]))
-        await cluster.wait_for_status(lambda status: status.final_round_number >= number)
+        await wait_until(lambda: is_waiting_for_archive(cluster))
         await check_refusal(lambda: client.append_entries([entries.SetPaused(True)]))
+        assert (await cluster.coordinator.get_status()).final_round_number < number
         assert list_versions(cluster, "storage-0")[STATE_SLOT] == versions[STATE_SLOT]
 
 

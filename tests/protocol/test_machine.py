@@ -309,3 +309,30 @@ def test_version_1_pool_opens_no_round_until_it_is_upgraded_and_resumed():
     apply_entry(machine, replace(upgrade, spent_amount=0))
     status = machine.get_status()
     assert (status.round_number, status.spent_amount, status.is_paused) == (1, 5, False)
+
+
+def test_record_of_a_decided_round_does_not_depend_on_when_it_becomes_final():
+    def decide_round():
+        machine = open_machine(reference_workers=(WORKER,))
+        apply_entry(machine, build_submission(machine)[0])
+        while not machine.is_round_decided:
+            apply_deferring_batch(machine)
+        return machine
+
+    def apply_deferring_batch(machine):
+        time_ms, number = machine.time_ms + 250, machine.get_opening().round_number
+        heartbeats = [
+            entries.HeartbeatEntry(node.name, time_ms, False, number)
+            for node in machine.pool.storage_nodes
+        ]
+        batch = entries.Batch(time_ms, heartbeats, unix_time_s=time_ms, defers_finality=True)
+        assert machine.apply_batch(batch).record is None
+
+    expected, machine = decide_round().finalize_round(), decide_round()
+    for _ in range(100):
+        apply_deferring_batch(machine)
+    status = machine.get_status()
+    assert status.phase is not Phase.FINAL and "archive" in status.waiting_for
+    record = machine.finalize_round()
+    assert (record.header, record.signature) == (expected.header, expected.signature)
+    assert machine.get_status().phase is Phase.FINAL and machine.status_version > status.version

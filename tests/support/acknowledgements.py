@@ -3,20 +3,18 @@
 import asyncio
 import contextlib
 import itertools
-import time
 from collections import Counter
 
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
 
-MAX_LOST_AGE_S = 10  # of a final round that a restore may lose
-
 
 class Acknowledgements:
     def __init__(self):
         self.openings = {}  # by round number
-        self.headers = {}  # by round number, with the time at which a client first saw each
+        self.headers = {}  # by round number
+        self.final_round_number = 0  # the highest that a status has shown
         self.batch_uses = {}  # (round number, purpose, index) by the digest of a batch's tokens
         self.settlements = {}  # by number
         self.payment_counts = Counter()  # how often each settlement was reported as new
@@ -26,22 +24,26 @@ class Acknowledgements:
         self.round_reward = 0  # only rises
         self.segment_digests = []
         self.withdrawn_digests = set()
-        self.lost_ages_s = []  # of the final rounds that restores have lost
 
     async def watch_rounds(self, client):
         """Fetch everything that rounds disclose as early as possible, until cancelled."""
         status = await client.get_status()
         while True:
             number = status.round_number
+            if status.phase is Phase.FINAL:
+                self.final_round_number = max(self.final_round_number, number)
             if status.phase is not Phase.FINAL:
                 opening = await client.get_opening(number)
                 assert self.openings.setdefault(number, opening) == opening, "a round was reissued"
             if status.phase is not Phase.COMMIT and number:
                 await self._fetch_batches(client, number)
             for header in await client.get_headers(max(1, number - 1)):
-                first = self.headers.setdefault(header.round_number, (header, time.monotonic()))
-                assert first[0] == header, "a final round has changed"
+                self.add_header(header)
             status = await client.get_status(status.version)
+
+    def add_header(self, header):
+        first_header = self.headers.setdefault(header.round_number, header)
+        assert first_header == header, "a final round has changed"
 
     async def _fetch_batches(self, client, number):
         for purpose in ("score", "step"):
@@ -57,18 +59,17 @@ class Acknowledgements:
             self.payment_counts[settlement.number] += result.is_new
             assert self.payment_counts[settlement.number] <= 1, "a settlement was new twice"
 
-    def check_restore(self, result, loss_time):
-        """Check the output of `pool restore`, and forget the rounds that it may lose."""
+    def check_restore(self, result):
+        """Check the output of `pool restore`."""
         assert result["is_complete"] and not result["missing_files"], result
         assert result["next_round_number"] > max([0, *self.openings, *self.headers])
-        for number in [number for number in self.headers if number > result["final_round_number"]]:
-            self.lost_ages_s.append(loss_time - self.headers.pop(number)[1])
-            assert self.lost_ages_s[-1] < MAX_LOST_AGE_S, f"round {number} is lost"
+        seen_number = max([self.final_round_number, *self.headers])
+        assert result["final_round_number"] >= seen_number, f"round {seen_number} is lost"
 
     async def check_pool(self, client):
         """Check that the running pool has everything that was acknowledged."""
         headers = {header.round_number: header for header in await client.get_headers()}
-        assert all(headers[number] == header for number, (header, _) in self.headers.items())
+        assert all(headers[number] == header for number, header in self.headers.items())
         for key, address in self.addresses.items():
             kept = (await client.get_account(key)).payout_address
             assert kept == address or kept.sequence_number > address.sequence_number
@@ -92,6 +93,6 @@ class Acknowledgements:
         """Wait until `watch_rounds` has seen a round after `after_round` accept an update."""
         while not any(
             header.accepted_count and number > after_round
-            for number, (header, _) in self.headers.items()
+            for number, header in self.headers.items()
         ):
             await asyncio.sleep(0.1)

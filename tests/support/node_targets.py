@@ -50,3 +50,14 @@ async def run_coordinator_without_archive(pool, name):
 
     ArchiveClient.list_objects = refuse_connection
     await run_coordinator(pool, name)
+
+
+async def run_coordinator_with_only_required_uploads(pool, name):
+    """Run a coordinator that archives nothing unless a round or a request waits for it."""
+    from hearthline.coordinator.log_archiver import LogArchiver
+    from hearthline.coordinator.log_uploads import LogUploader
+    from hearthline.coordinator.node import run_coordinator
+
+    LogArchiver._is_progress_outdated = lambda _: False
+    LogUploader.is_checkpoint_due = False
+    await run_coordinator(pool, name)

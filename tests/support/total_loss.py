@@ -8,7 +8,6 @@ import contextlib
 import itertools
 import random
 import shutil
-import time
 
 from nacl.signing import SigningKey
 
@@ -82,17 +81,18 @@ class TotalLossRun:
             with LocalPool(self.pool, self.path / f"logs-{index}") as coordinators:
                 for node in self.pool.config.coordinators:
                     coordinators.start_coordinator(node.name)
-                loss_time = await self._run_until_loss(coordinators, needs_training=not index)
+                await self._run_until_loss(coordinators, needs_training=not index)
             others.check_exit_codes()
             if not is_last:
-                await self._restore_pool(index + 1, loss_time)
+                await self._restore_pool(index + 1)
         self._check_held_out_rows()
 
     async def _run_until_loss(self, coordinators, needs_training):
         moment, history = self.moments[-1], self.history
         if moment == "start":  # twice in a row, before the restored pool has done much
             await asyncio.sleep(self.rng.uniform(0, 4))
-            return self._kill_coordinators(coordinators)
+            self._kill_coordinators(coordinators)
+            return
         async with connect_operator(self.pool, 240) as connection, asyncio.TaskGroup() as group:
             client = connection.coordinator
             await history.check_pool(client)
@@ -107,11 +107,10 @@ class TotalLossRun:
                     tasks.append(group.create_task(self._repeat_step(step, connection)))
                 await self._wait_for_moment(client, tasks[1:])
             coordinators.check_exit_codes()
-            loss_time = self._kill_coordinators(coordinators)
+            self._kill_coordinators(coordinators)
             await asyncio.sleep(0.05)  # responses that were already sent count too
             for task in tasks:
                 task.cancel()
-        return loss_time
 
     async def _wait_for_moment(self, client, command_tasks):
         await asyncio.sleep(self.rng.uniform(1, 6))
@@ -124,8 +123,8 @@ class TotalLossRun:
             for task in command_tasks:
                 task.cancel()
             number = (await client.get_status()).round_number + 1
-            await client.get_header(number, wait=True)
-            await asyncio.sleep(self.rng.uniform(0, 0.8))
+            self.history.add_header(await client.get_header(number, wait=True))
+            await asyncio.sleep(max(0, self.rng.uniform(-0.8, 0.8)))
         elif moment != "random":
             status = await client.get_status()
             number = status.round_number
@@ -137,16 +136,15 @@ class TotalLossRun:
     def _kill_coordinators(self, coordinators):
         for name in coordinators.names:
             coordinators.pause_node(name)  # all at once
-        loss_time, self.loss_count = time.monotonic(), self.loss_count + 1
+        self.loss_count += 1
         for name in coordinators.names:
             coordinators.kill_node(name)
-        return loss_time
 
-    async def _restore_pool(self, index, loss_time):
+    async def _restore_pool(self, index):
         url, path = self.rng.choice(self.pool.config.storage).url, self.path / f"pool-{index}"
         shutil.rmtree(self.pool.path, ignore_errors=True)  # a cancelled add-data may still write
         command = ("pool", "restore", path, url, "--secret", self.path / "secret")
-        self.history.check_restore(await asyncio.to_thread(invoke_json, *command), loss_time)
+        self.history.check_restore(await asyncio.to_thread(invoke_json, *command))
         self.pool = PoolDirectory(path)
 
     async def _repeat_step(self, step, connection):

@@ -1,7 +1,10 @@
 """Reads the log archive on storage nodes, and writes it to a write quorum of their hosts."""
 
 import asyncio
+import math
+import time
 from collections.abc import Awaitable, Callable, Sequence
+from contextlib import suppress
 from typing import Any, ClassVar, TypeVar
 
 import aiohttp
@@ -10,9 +13,12 @@ import msgspec
 from hearthline.client.failover import REQUEST_ERRORS, cancel_task
 from hearthline.client.storage_transport import StorageTransport, split_buffer
 from hearthline.pool.log_archive import (
+    CHECKPOINT_SLOT,
+    SEGMENT_SLOT_PREFIX,
     STATE_SLOT,
     ObjectCipher,
     ObjectName,
+    Requirements,
     select_latest_versions,
 )
 from hearthline.pool.object_store import ObjectStoreConfig
@@ -25,7 +31,7 @@ from hearthline.protocol.crypto import (
 )
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.parameters import compute_write_quorum
-from hearthline.timing import ABANDON_TIMEOUT_S, LOG_CYCLE_S, REQUEST_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S, LOG_CYCLE_S, REQUEST_TIMEOUT_S, SILENCE_TIMEOUT_S
 
 ResultT = TypeVar("ResultT")
 
@@ -61,6 +67,7 @@ class ArchiveListing(msgspec.Struct, frozen=True):
     first_round_number: int | None = None
     is_original: bool = False  # see `ObjectDirectory`
     object_store: ObjectStoreConfig | None = None
+    bucket_version: str = ""  # of the head in the bucket, when the node last listed that
 
 
 class ArchiveClient:
@@ -86,14 +93,20 @@ class ArchiveClient:
         ) as response:
             return await response.read()
 
-    async def write_object(self, node_name: str, name: ObjectName, data: bytes) -> None:
-        """Return once the node has fsynced `data`, or a higher version of its slot."""
+    async def write_object(
+        self, node_name: str, name: ObjectName, data: bytes, *, is_urgent: bool = False
+    ) -> None:
+        """Return once the node has fsynced `data`, or a higher version of its slot.
+
+        Unless `is_urgent`, the node first tries to copy it to the bucket.
+        """
         digest = await asyncio.to_thread(compute_digest, data)
         options = self._build_options("PUT", str(name), digest)
         options["headers"]["Content-Length"] = str(len(data))
         options["data"] = split_buffer(data)
         options["timeout"] = aiohttp.ClientTimeout(REQUEST_TIMEOUT_S + len(data) / _MIN_BYTES_PER_S)
         path = f"{LOG_ARCHIVE_PATH}/{name}?body_digest={digest}"
+        path += "&is_urgent=true" if is_urgent else ""
         await self.storage.send_request(node_name, "PUT", path, type(None), **options)
 
     def _build_options(self, method: str, name: str, body_digest: str = "") -> dict[str, Any]:
@@ -102,13 +115,14 @@ class ArchiveClient:
 
 
 class ArchiveWriter:
-    """Writes to the first `replica_count` hosts of a fixed ranking that answer."""
+    """Writes to the first `replica_count` hosts of a fixed ranking, and hedges a lagging one."""
 
     def __init__(self, client: ArchiveClient, replica_count: int) -> None:
         self.replica_count = replica_count
+        self.bucket_version = ""  # the highest of the last listings
         self._client = client
         self._versions: dict[str, dict[str, str]] = {}  # by node name, in the order of the ranking
-        self._failed_names: set[str] = set()
+        self._lag_times: dict[str, float] = {}  # by node name: when a request last failed or lagged
 
     @property
     def write_quorum(self) -> int:
@@ -116,41 +130,62 @@ class ArchiveWriter:
         return compute_write_quorum(self.replica_count, self._client.storage.placement.host_count)
 
     async def list_holders(self) -> dict[str, str]:
-        """Choose the nodes of the following writes, and return the latest version of each slot."""
-        storage = self._client.storage
-        avoided_names = self._failed_names | storage.health.down_names
-        ranking = storage.placement.rank_nodes(hash_tagged("log-archive"))
-        names = storage.placement.spread_nodes(sorted(ranking, key=avoided_names.__contains__))
-        names.sort(key=avoided_names.__contains__)
+        """Choose the nodes of the following writes, and return the latest version of each slot.
 
-        async def list_versions(name: str) -> dict[str, str]:
+        The first hosts and the recorded holders are always listed, whatever has failed before.
+        """
+        placement, down_names = (
+            self._client.storage.placement,
+            self._client.storage.health.down_names,
+        )
+        ranking = placement.rank_nodes(hash_tagged("log-archive"))
+        ranking = placement.spread_nodes(sorted(ranking, key=down_names.__contains__))
+        holders = [name for name in ranking if STATE_SLOT in self._versions.get(name, ())]
+        count = self.replica_count + _SPARE_HOST_COUNT
+        selected = {*holders, *ranking[:count], *sorted(ranking, key=self._is_avoided)[:count]}
+
+        async def list_node(name: str) -> ArchiveListing:
             if (listing := await self._client.list_objects(name)).node_name != name:
                 raise RefusedError(ErrorCode.UNAVAILABLE, f"its URL leads to {listing.node_name}")
-            return listing.versions
+            return listing
 
-        names = names[: self.replica_count + _SPARE_HOST_COUNT]
-        self._versions = await self._call_quorum(list_versions, names, self.write_quorum)
+        names = [name for name in ranking if name in selected]
+        listings = await self._call_quorum(list_node, names, self.write_quorum)
+        if holders and listings.keys().isdisjoint(holders):  # else all would be uploaded again
+            with suppress(RefusedError):
+                listings |= await self._call_quorum(list_node, holders, 1)
+        self._versions = {name: listings[name].versions for name in names if name in listings}
+        self.bucket_version = max(listing.bucket_version for listing in listings.values())
         return self.list_latest_versions()
-
-    def reset_failures(self) -> None:
-        """Stop avoiding the nodes whose last request has failed."""
-        self._failed_names.clear()
 
     def count_copies(self, name: ObjectName) -> int:
         """Return how many of the listed nodes hold `name`, or a higher version of its slot."""
         return sum(self._has_object(node_name, name) for node_name in self._versions)
 
-    async def store_object(self, name: ObjectName, content: bytes) -> None:
+    async def store_object(
+        self,
+        name: ObjectName,
+        content: bytes,
+        requirements: Requirements | None = None,
+        *,
+        is_urgent: bool = False,
+    ) -> None:
         """Encrypt `content`, and return once a write quorum holds it."""
-        data = await asyncio.to_thread(self._client.cipher.encrypt_object, name, content)
-        await self.store_encrypted_object(name, data)
+        encrypt_object = self._client.cipher.encrypt_object
+        data = await asyncio.to_thread(encrypt_object, name, content, requirements)
+        await self.store_encrypted_object(name, data, is_urgent=is_urgent)
 
-    async def store_encrypted_object(self, name: ObjectName, data: bytes) -> None:
-        """Return once a write quorum holds `data`."""
+    async def store_encrypted_object(
+        self, name: ObjectName, data: bytes, *, is_urgent: bool = False
+    ) -> None:
+        """Return once a write quorum holds `data`; if `is_urgent`, without waiting for more."""
+        names = sorted(self._versions, key=self._is_avoided)
         await self._call_quorum(
-            lambda node_name: self._write_object(node_name, name, data),
-            list(self._versions)[: self.replica_count],
+            lambda node_name: self._write_object(node_name, name, data, is_urgent=is_urgent),
+            names[: self.replica_count],
             self.write_quorum,
+            spare_names=names[self.replica_count :],
+            is_urgent=is_urgent,
         )
 
     def list_holder_urls(self, slot: str) -> set[str]:
@@ -163,7 +198,7 @@ class ArchiveWriter:
         }
 
     async def repair_copies(self, may_continue: Callable[[], bool]) -> None:
-        """Copy each listed object to the holders that lack it, and the state last."""
+        """Copy each listed object to the holders that lack it, and the head last."""
         names = [ObjectName(*item) for item in self.list_latest_versions().items()]
         for name in sorted(names, key=lambda item: item.slot == STATE_SLOT):
             targets = self._list_lacking_holders(name)
@@ -190,39 +225,90 @@ class ArchiveWriter:
     def _has_object(self, node_name: str, name: ObjectName) -> bool:
         return self._versions[node_name].get(name.slot, "") >= name.version
 
+    def _is_avoided(self, node_name: str) -> bool:
+        has_lagged = (
+            time.monotonic() < self._lag_times.get(node_name, -math.inf) + SILENCE_TIMEOUT_S
+        )
+        return has_lagged or node_name in self._client.storage.health.down_names
+
     def _list_lacking_holders(self, name: ObjectName) -> list[str]:
-        holders = list(self._versions)[: self.replica_count]
+        """A spare host deletes the segments that it has taken only once it has a checkpoint."""
+        holders = sorted(self._versions, key=self._is_avoided)[: self.replica_count]
+        if name.slot == CHECKPOINT_SLOT:
+            holders += (
+                node_name
+                for node_name, versions in self._versions.items()
+                if node_name not in holders
+                and any(slot.startswith(SEGMENT_SLOT_PREFIX) for slot in versions)
+            )
         return [node_name for node_name in holders if not self._has_object(node_name, name)]
 
-    async def _write_object(self, node_name: str, name: ObjectName, data: bytes) -> None:
-        await self._client.write_object(node_name, name, data)
-        self._versions[node_name][name.slot] = name.version
+    async def _write_object(
+        self, node_name: str, name: ObjectName, data: bytes, *, is_urgent: bool = False
+    ) -> None:
+        await self._client.write_object(node_name, name, data, is_urgent=is_urgent)
+        if (versions := self._versions.get(node_name)) is not None:
+            versions[name.slot] = max(name.version, versions.get(name.slot, ""))
 
     async def _call_quorum(
-        self, call: Callable[[str], Awaitable[ResultT]], names: Sequence[str], min_count: int
+        self,
+        call: Callable[[str], Awaitable[ResultT]],
+        names: Sequence[str],
+        min_count: int,
+        *,
+        spare_names: Sequence[str] = (),
+        is_urgent: bool = False,
     ) -> dict[str, ResultT]:
-        """Return at least `min_count` results in the order of `names`; cancel the slowest calls."""
+        """Return at least `min_count` results. The other calls get LOG_CYCLE_S more to finish.
+
+        One of `spare_names` replaces each call that fails, or takes twice as long as the first.
+        """
         results: dict[str, ResultT] = {}
         failures: list[str] = []
+        tasks: dict[asyncio.Task[None], str] = {}
+        spares, start_time, hedge_time = list(spare_names), time.monotonic(), None
 
         async def call_node(name: str) -> None:
             try:
                 results[name] = await call(name)
-                self._failed_names.discard(name)
             except REQUEST_ERRORS as error:
                 failures.append(f"{name}: {str(error) or type(error).__name__}")
-                self._failed_names.add(name)
+                self._lag_times[name] = time.monotonic()
 
-        pending = {asyncio.create_task(call_node(name)) for name in names}
+        def list_pending() -> list[asyncio.Task[None]]:
+            return [task for task in tasks if not task.done()]
+
+        def start_spares(count: int) -> None:
+            while spares and (count := count - 1) >= 0:
+                name = spares.pop(0)
+                tasks[asyncio.create_task(call_node(name))] = name
+
+        def cancel_calls() -> None:
+            for task in tasks:
+                cancel_task(task)
+
+        tasks |= {asyncio.create_task(call_node(name)): name for name in names}
         try:
-            while pending and len(results) < min_count <= len(results) + len(pending):
-                _, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
-            if pending:
+            while len(results) < min_count:
+                start_spares(min_count - len(results) - len(list_pending()))
+                if len(results) + len(pending := list_pending()) < min_count:
+                    break
+                now = time.monotonic()
+                if results and hedge_time is None:
+                    hedge_time = now + max(now - start_time, LOG_CYCLE_S)
+                timeout_s = hedge_time - now if hedge_time and spares else None
+                done, _ = await asyncio.wait(
+                    pending, timeout=timeout_s, return_when=asyncio.FIRST_COMPLETED
+                )
+                if not done:
+                    self._lag_times |= {tasks[task]: time.monotonic() for task in pending}
+                    start_spares(min_count - len(results))
+                    hedge_time = 2 * time.monotonic() - start_time
+            if not is_urgent and (pending := list_pending()):
                 await asyncio.wait(pending, timeout=LOG_CYCLE_S)
         finally:
-            for task in pending:
-                cancel_task(task)
+            asyncio.get_running_loop().call_later(LOG_CYCLE_S if is_urgent else 0, cancel_calls)
         if len(results) < min_count:
             message = f"the archive needs {min_count} storage host(s) ({'; '.join(failures)})"
             raise RefusedError(ErrorCode.UNAVAILABLE, message)
-        return {name: results[name] for name in names if name in results}
+        return dict(results)

@@ -62,6 +62,8 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
             errors.append(f"The coordinator that answers is unavailable: {failure}.")
         if failure := coordinator.archiver.failure:
             errors.append(f"Rounds and commands wait for the log archive: {failure}.")
+        elif failure := coordinator.archiver.checkpoint_failure:
+            errors.append(f"The log archive grows, because no checkpoint reaches it: {failure}.")
         if is_model_lost:
             errors.append(
                 "No running storage node has the latest model, so workers cannot start. "

@@ -53,7 +53,7 @@ class Coordinator:
         self.archiver = archiver = LogArchiver(
             pool, name, replica, self.reader, peers, data_directory
         )
-        self.writer = Writer(name, log, replica, self.reader, peers, archiver.get_max_round_number)
+        self.writer = Writer(name, log, replica, self.reader, peers, archiver)
         self.submissions = SubmissionHandler(pool, replica, self.reader, self.writer, archiver)
         self.held_out = HeldOutStore(pool.held_out_directory, peers)
         self.tokens = TokenTable(pool, replica)

@@ -41,10 +41,13 @@ class LogBatch(msgspec.Struct, Generic[ProposalT], frozen=True, kw_only=True):
     proposals: list[ProposalT]
     is_confirmation: bool = False  # of `header_digest`; the state machine skips the record
     # Of the writer's replica, if the record was sent before its predecessor had committed. Such a
-    # record is skipped if one after that index has made a round final.
+    # record is skipped if one after that index has decided a round.
     applied_index: int | msgspec.UnsetType = msgspec.UNSET
     max_round_number: int | None = None  # as in `Batch`
     unix_time_s: int | None = None  # as in `Batch`
+    defers_finality: bool = False  # as in `Batch`
+    # The archive has every record that decides the open round. This one only makes it final.
+    is_finalization: bool = False
 
 
 class FrozenBatch(msgspec.Struct, frozen=True, kw_only=True):
@@ -78,6 +81,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     stored_outcomes: dict[str, list[StoredOutcome]]  # by idempotency key, oldest first
     may_lack_settlements: bool = False  # from a restore until the next settlement
     final_tree_view: TreeView | None = None  # of round `final_round_number`
+    log_id: int = 0  # see `Replica.log_id`
     format_version: Literal[1, 2] = 2
 
 

@@ -5,8 +5,9 @@ from typing import Literal
 
 import msgspec
 
-from hearthline.coordinator.formats import AddressChange, WriteOff
+from hearthline.coordinator.formats import AddressChange, Checkpoint, WriteOff
 from hearthline.coordinator.ledger_tables import read_summaries
+from hearthline.coordinator.replication.log import LogPosition, LogRecord
 from hearthline.coordinator.round_tables import (
     list_document_chunks,
     list_record_chunks,
@@ -16,9 +17,11 @@ from hearthline.coordinator.round_tables import (
 from hearthline.pool.log_archive import format_version
 from hearthline.protocol.crypto import Digest, PublicKey, hash_tagged
 from hearthline.protocol.genesis import StorageNode, compute_pool_id
+from hearthline.protocol.pool_state import PoolState
 
+_MAX_PAGE_SIZE = 2**23  # a page of stored records ends with the one that reaches this size
 _SELECT_ROUND_SLOTS = """
-SELECT round_number, printf('round-%d-%.16s', round_number, json_extract(header, '$.body_digest'))
+SELECT round_number, json_extract(header, '$.body_digest')
 FROM rounds WHERE round_number <= ? ORDER BY round_number
 """
 
@@ -37,6 +40,11 @@ class Progress(msgspec.Struct, frozen=True, order=True):
     def format_version(self, log_index: int) -> str:
         """Return the version of an object that is taken at `log_index`."""
         return format_version(*msgspec.structs.astuple(self), log_index)
+
+
+def get_progress(pool: PoolState) -> Progress:
+    """Return the progress of the state `pool`."""
+    return Progress(pool.next_round_number, pool.storage_version, pool.final_round_number)
 
 
 def parse_progress(version: str) -> Progress:
@@ -60,8 +68,39 @@ class LedgerIndex(msgspec.Struct, frozen=True):
     address_changes: list[AddressChange]  # since the last round
 
 
+class SettlementIndex(msgspec.Struct, frozen=True):
+    """The objects of the recorded settlements. A restore reads those instead of computing them."""
+
+    slots: list[str]
+    write_offs: list[WriteOff]
+
+
+class CheckpointObject(msgspec.Struct, frozen=True):
+    """Where a restore starts to replay the log: `checkpoint`, or else the genesis record."""
+
+    checkpoint: Checkpoint | None
+    ledger: LedgerIndex
+
+
+class HeadObject(msgspec.Struct, frozen=True, kw_only=True):
+    """The end of the archived log. The checkpoint and the segments have all before `records`."""
+
+    format_version: Literal[2] = 2
+    unix_time_s: float  # only for the operator to read
+    genesis_json: bytes
+    config_toml: bytes
+    storage_nodes: tuple[StorageNode, ...]
+    write_quorum: int
+    position: LogPosition
+    records: list[LogRecord]
+    settlements: SettlementIndex
+
+
 class StateObject(msgspec.Struct, frozen=True, kw_only=True):
-    """The effect of a prefix of the log, without the open round, which no restore continues."""
+    """The effect of a prefix of the log, without the open round, which no restore continues.
+
+    Releases up to 0.5.0 stored it. A restore derives it from a `HeadObject`.
+    """
 
     format_version: Literal[1] = 1
     progress: Progress
@@ -88,22 +127,62 @@ class RoundObject(msgspec.Struct, frozen=True):
     address_changes: list[AddressChange]
 
 
+class _Format(msgspec.Struct):
+    format_version: int
+
+
+def decode_state_slot(content: bytes) -> HeadObject | StateObject:
+    """Decode the `content` of an object in `STATE_SLOT`."""
+    if msgspec.msgpack.decode(content, type=_Format).format_version == 1:
+        return msgspec.msgpack.decode(content, type=StateObject)
+    return msgspec.msgpack.decode(content, type=HeadObject)
+
+
+def format_round_slot(round_number: int, body_digest: Digest) -> str:
+    """Return the slot of a final round. A fork of the pool has other slots."""
+    return f"round-{round_number}-{body_digest[:16]}"
+
+
 def read_round_slots(connection: Connection, last_round: int) -> dict[int, str]:
-    """Return the slots of the rounds up to `last_round`. A fork of the pool has other slots."""
-    return dict(connection.execute(_SELECT_ROUND_SLOTS, (last_round,)))
+    """Return the slots of the rounds up to `last_round`."""
+    rows = connection.execute(_SELECT_ROUND_SLOTS, (last_round,))
+    return {number: format_round_slot(number, digest) for number, digest in rows}
+
+
+def read_settlement_index(connection: Connection, settlement_count: int) -> SettlementIndex:
+    """Return the index of the first `settlement_count` settlements."""
+    write_offs = (WriteOff(*row) for row in connection.execute("SELECT * FROM write_offs"))
+    return SettlementIndex(
+        [  # after a restore, another settlement can get the number of an unacknowledged one
+            f"settlement-{summary.number}-{hash_tagged('archived-settlement', summary)[:32]}"
+            for summary in read_summaries(connection)[:settlement_count]
+        ],
+        [item for item in write_offs if item.settlement_number <= settlement_count],
+    )
+
+
+def read_records(connection: Connection, after_index: int) -> list[LogRecord]:
+    """Return a page of the stored records after `after_index`; none if the next is not stored."""
+    query = "SELECT log_index, digest, data FROM records WHERE log_index > ? ORDER BY log_index"
+    records: list[LogRecord] = []
+    size = 0
+    for index, digest, data in connection.execute(query, (after_index,)):
+        if index != after_index + 1 + len(records) or size >= _MAX_PAGE_SIZE:
+            break
+        records.append(LogRecord(LogPosition(index, digest), data))
+        size += len(data)
+    return records
 
 
 def read_ledger_index(
     connection: Connection, final_round_number: int, settlement_count: int
 ) -> LedgerIndex:
     """Return the index of the ledger up to `final_round_number` and `settlement_count`."""
+    settlements = read_settlement_index(connection, settlement_count)
     return LedgerIndex(
         read_round_slots(connection, final_round_number),
-        [  # after a restore, another settlement can get the number of an unacknowledged one
-            f"settlement-{summary.number}-{hash_tagged('archived-settlement', summary)[:32]}"
-            for summary in read_summaries(connection)[:settlement_count]
-        ],
-        [WriteOff(*row) for row in connection.execute("SELECT * FROM write_offs")],
+        settlements.slots,
+        settlements.write_offs,
         read_address_changes(connection, final_round_number, final_round_number),
     )
 

@@ -28,6 +28,8 @@ from hearthline.coordinator.formats import (
     decode_batch,
 )
 from hearthline.coordinator.ledger_tables import close_settlement
+from hearthline.coordinator.log_archive_formats import get_progress
+from hearthline.coordinator.log_tail import LogTail, ReplayStart
 from hearthline.coordinator.replication.log import (
     LOG_START,
     LogDivergedError,
@@ -53,6 +55,8 @@ MAX_IDEMPOTENCY_KEYS = 4096
 PUBLIC_WAKEUPS_PER_ITERATION = 16
 RESULTS_PER_S = 30_000  # that the coordinators of a pool send to home nodes at finality
 
+_LOG_ID_DIGITS = 12  # hexadecimal; a JSON number has at most 53 exact bits
+
 _logger = logging.getLogger(__name__)
 
 
@@ -70,11 +74,13 @@ class AppliedProposal(NamedTuple):
 class Replica:
     """Applies log records to the state machine and the database, and notifies long polls.
 
-    A round is published only when the next record confirms its header digest, so coordinators
-    that compute different results never serve both.
+    A decided round becomes final with a record of its own, which follows the log's upload. It is
+    published only when the next record confirms its header digest, so coordinators that compute
+    different results never serve both.
 
-    The topics are "applied" and "writer" (every record), "status", "final" and each validator's
-    key. `waiters` serves the round's critical path; `public_waiters` resume gradually.
+    The topics are "applied", "writer" and "archiver" (every record), "status", "final" and each
+    validator's key.
+    `waiters` serves the round's critical path; `public_waiters` resume gradually.
     """
 
     def __init__(self, genesis_json: bytes, secret: bytes, database: Database) -> None:
@@ -85,6 +91,10 @@ class Replica:
         self.archive = Archive(database)
         self.clock = PoolClock()
         self.position = LOG_START
+        # From the digest of the first record, so a restore changes it. 0: of an earlier release.
+        self.log_id = 0
+        self.last_change_index = 0  # of the last record that the state machine has applied
+        self.tail = LogTail(self._build_replay_start(None))
         self.writer: str | None = None  # the coordinator that appended the last record
         self.origin: str | None = None  # the digest of a restored state, until the first record
         self.may_lack_settlements = False
@@ -104,7 +114,7 @@ class Replica:
         self._stored_outcomes: dict[str, list[StoredOutcome]] = {}
         self._status: Status | None = None
         self._unconfirmed: RoundRecord | None = None
-        self._final_index = 0  # of the record that made the latest round final
+        self._final_index = 0  # of the record that decided the latest round, or made it final
         self._is_checkpoint_due = False
 
     @property
@@ -166,7 +176,7 @@ class Replica:
             self.origin = compute_digest(checkpoint.machine_state) if is_restored else None
             state, self.frozen_replay = load_state(checkpoint.machine_state)
             self.machine = StateMachine(self._genesis_json, self._secret, state)
-            self.position = checkpoint.position
+            self.position, self.log_id = checkpoint.position, checkpoint.log_id
             self._checkpoint_tree_view = checkpoint.final_tree_view
             self.may_lack_settlements = checkpoint.may_lack_settlements
             self._stored_outcomes = dict(checkpoint.stored_outcomes)
@@ -182,6 +192,10 @@ class Replica:
             if record.position.index > self.position.index:
                 assert record.position.index == self.position.index + 1
                 self._apply_record(record)
+
+    def finalize_round(self) -> None:
+        """Make the decided round final. It then awaits `confirm_round`."""
+        self._unconfirmed, self._status = self.machine.finalize_round(), None
 
     def confirm_round(self, defers_checkpoint: bool = False) -> None:
         """Publish and store the round that the last record made final, if any."""
@@ -205,7 +219,7 @@ class Replica:
     def _apply_record(self, record: LogRecord) -> None:
         batch, previous_version = decode_batch(record), self.machine.status_version
         self._check_origin(batch.origin)
-        round_record = None
+        index, was_decided = record.position.index, self.machine.is_round_decided
         if isinstance(batch, FrozenBatch):
             self._apply_frozen_batch(batch)
         elif not self._precedes_finality(batch):
@@ -215,10 +229,19 @@ class Replica:
             self.confirm_round(
                 defers_checkpoint=batch.is_confirmation or self._is_publishing(batch)
             )
-            index = batch.applied_index
-            index = self.position.index if index is msgspec.UNSET else index
-            self.clock.observe_timestamp(batch.time_ms, self.clock.compute_max_age_ms(index))
-            round_record = None if batch.is_confirmation else self._apply_batch(batch)
+            applied_index = (
+                index - 1 if batch.applied_index is msgspec.UNSET else batch.applied_index
+            )
+            max_age_ms = self.clock.compute_max_age_ms(applied_index)
+            self.clock.observe_timestamp(batch.time_ms, max_age_ms)
+            if index == 1:
+                self.log_id = int(record.position.digest[:_LOG_ID_DIGITS], 16)
+            if batch.is_finalization:
+                self.finalize_round()
+            elif not batch.is_confirmation:
+                self._unconfirmed, self.last_change_index = self._apply_batch(batch), index
+            if self.has_unconfirmed_round or (self.machine.is_round_decided and not was_decided):
+                self._final_index = index
         self.position, self.writer, self.origin = record.position, batch.writer, None
         self.applied_time, self._status = time.monotonic(), None
         if len(record.data) >= MAX_BATCH_SIZE:
@@ -226,12 +249,12 @@ class Replica:
         while len(self._stored_outcomes) > MAX_IDEMPOTENCY_KEYS:
             del self._stored_outcomes[next(iter(self._stored_outcomes))]
         self.database.add_record(record, batch.format_version)
+        self.tail.add_record(record)
         is_checkpoint_due = self.position.index - self._checkpoint_index >= CHECKPOINT_INTERVAL
         is_checkpoint_due &= not (self.has_unconfirmed_round or self._is_checkpoint_due)
-        if round_record is not None:
-            self._unconfirmed, self._final_index = round_record, self.position.index
-        elif is_checkpoint_due and not (isinstance(batch, FrozenBatch) or batch.is_confirmation):
+        if is_checkpoint_due and not (isinstance(batch, FrozenBatch) or batch.is_confirmation):
             self._save_checkpoint(self._build_checkpoint())
+        self.waiters.notify_topic("archiver")
         self.waiters.notify_topic("writer")
         self.waiters.notify_topic("applied")
         for key in self.machine.pop_notified_validators():
@@ -247,9 +270,10 @@ class Replica:
         return not may_open and time.monotonic() < self.publication_end_time
 
     def _precedes_finality(self, batch: LogBatch[Proposal[Entry]]) -> bool:
-        """Return whether `batch` was sent before its writer computed the unconfirmed header."""
+        """Return whether `batch` was sent before its writer knew that the round had ended."""
         index = batch.applied_index
-        return self.has_unconfirmed_round and isinstance(index, int) and index < self._final_index
+        has_ended = self.has_unconfirmed_round or self.machine.is_round_decided
+        return has_ended and isinstance(index, int) and index < self._final_index
 
     def _check_origin(self, origin: str | None) -> None:
         if origin != self.origin and self.origin is None:
@@ -309,7 +333,13 @@ class Replica:
         after_round, settlement_count = pool.final_round_number, len(pool.settled_rounds)
         refunds = pool.vesting.refunds.restored_refunds  # a settlement replaces this list
         result = self.machine.apply_batch(
-            Batch(batch.time_ms, entries, batch.max_round_number, batch.unix_time_s)
+            Batch(
+                batch.time_ms,
+                entries,
+                batch.max_round_number,
+                batch.unix_time_s,
+                batch.defers_finality,
+            )
         )
         for entry, outcome in zip(entries, result.outcomes, strict=True):
             if outcome is None and isinstance(entry, PayoutAddressEntry):
@@ -391,12 +421,18 @@ class Replica:
             outcomes,
             self.may_lack_settlements,
             final_tree_view=self.get_tree_view(),
+            log_id=self.log_id,
         )
 
     def _save_checkpoint(self, checkpoint: Checkpoint | None) -> None:
         if checkpoint is not None:
             self._checkpoint_index, self._is_checkpoint_due = checkpoint.position.index, False
             self.database.set_checkpoint(checkpoint)
+            self.tail.set_start(self._build_replay_start(checkpoint))
+
+    def _build_replay_start(self, checkpoint: Checkpoint | None) -> ReplayStart:
+        pool = self.machine.pool
+        return ReplayStart(checkpoint, get_progress(pool), len(pool.settled_rounds))
 
 
 def list_deadlines(status: Status) -> tuple[int, int, int]:

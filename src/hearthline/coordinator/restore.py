@@ -26,6 +26,7 @@ from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import LOG_START
 from hearthline.coordinator.snapshots import fetch_ledger_changes, fetch_snapshot
 from hearthline.pool.directory import PoolDirectory
+from hearthline.pool.log_archive import STORAGE_VERSIONS_PER_ROUND
 from hearthline.pool.operator_record import OperatorRecord
 from hearthline.pool.settlement_files import check_settlement_files, read_settlement_files
 from hearthline.protocol.batch_usage import BatchUsage
@@ -36,7 +37,6 @@ from hearthline.protocol.operator_entries import process_operator_entry
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.scoring.measurements import MAX_GRADIENT_BATCH_COUNT
 
-_STORAGE_VERSIONS_PER_ROUND = 2**20  # more changes of the storage nodes than a round can have
 # A key may have replaced its address after the backup, for example because it was compromised.
 _REVOKE_ADDRESSES = """
 INSERT INTO address_changes
@@ -176,7 +176,7 @@ def compute_batch_usage(
 
 def compute_fence(progress: Progress) -> Progress:
     """Return a bound above each successor of the state at `progress`, and below its restores."""
-    storage_version = progress.storage_version + _STORAGE_VERSIONS_PER_ROUND
+    storage_version = progress.storage_version + STORAGE_VERSIONS_PER_ROUND
     return Progress(progress.next_round_number + 1, storage_version)
 
 
@@ -184,8 +184,8 @@ def _replace_storage_nodes(
     state: PoolState, nodes: Sequence[StorageNode], keep_tokens: bool
 ) -> None:
     """Set `nodes` under a `storage_version`, and thus a peer token, that no lost round had."""
-    version = _STORAGE_VERSIONS_PER_ROUND + max(
-        state.next_round_number * _STORAGE_VERSIONS_PER_ROUND,
+    version = STORAGE_VERSIONS_PER_ROUND + max(
+        state.next_round_number * STORAGE_VERSIONS_PER_ROUND,
         state.storage_version,
         *(node.token_version for node in (*nodes, *state.storage_nodes)),
     )

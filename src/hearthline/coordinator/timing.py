@@ -13,6 +13,7 @@ DISK_TIMEOUT_S = 5.0  # of one transaction or read, after which the coordinator 
 MAINTENANCE_INTERVAL_S = 3.0  # of flushes, trims, repairs and other work that nothing waits for
 MAX_PUBLICATION_S = 3.0  # from finality until the next opening, in which homes fetch the results
 ARCHIVE_DELAY_S = 2.0  # after a round's end, in which clients have the storage nodes to themselves
+ARCHIVE_LISTING_INTERVAL_S = 5.0  # as a round ends, so that its last upload needs no listing
 ARCHIVE_REPAIR_INTERVAL_S = 10.0  # between comparisons of the log archive's copies
 TIMER_MARGIN_S = 0.0015  # uvloop's timers can be this early; waiting for the rest would spin
 VALIDATOR_LAUNCH_TIMEOUT_S = 20.0  # until a new pool's validators have imported torch and connected

@@ -10,7 +10,7 @@ import logging
 import math
 import secrets
 import time
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Sequence
 from contextlib import ExitStack
 from typing import NamedTuple
 
@@ -66,6 +66,24 @@ class _Append(NamedTuple):
     result: Awaitable[LogRecord | None]
 
 
+class ArchiveGates:
+    """What the log archive allows the writer. This base class is a pool without an archive."""
+
+    is_enabled = False
+
+    def get_max_round_number(self) -> int | None:
+        """Return the last round that may open; None without a limit."""
+        return None
+
+    def may_finalize_round(self) -> bool:
+        """Return whether the open round is decided, and a restore would make it final too."""
+        return False
+
+    def request_final_upload(self) -> bool:
+        """Archive a decided round, if any; return whether the next append must wait for that."""
+        return False
+
+
 class Writer:
     """Gets proposals into the log, and appends the empty batches that advance the pool time."""
 
@@ -76,7 +94,7 @@ class Writer:
         replica: Replica,
         reader: LogReader,
         peers: Peers,
-        get_max_round_number: Callable[[], int | None] = lambda: None,
+        gates: ArchiveGates | None = None,
     ) -> None:
         self.conflict_count = 0
         self._name = name
@@ -84,7 +102,7 @@ class Writer:
         self._replica = replica
         self._reader = reader
         self._peers = peers
-        self._get_archived_round_number = get_max_round_number
+        self._gates = gates or ArchiveGates()
         self._id_prefix = secrets.token_urlsafe(9)
         self._id_counter = itertools.count()
         # A proposal stays in `_queued` or `_forwarded` until the replica applies it.
@@ -154,6 +172,9 @@ class Writer:
                         wake_time = min(wake_time, self._next_forward_time)
                     await self._replica.waiters.wait_for_topic("writer", wake_time - now)
                 elif self._forward_target is None or await self._confirm_takeover():
+                    if self._gates.request_final_upload():
+                        await self._replica.waiters.wait_for_topic("writer", STALL_TIMEOUT_S)
+                        continue
                     position = self._replica.position
                     try:
                         await self._append_batches()
@@ -178,7 +199,7 @@ class Writer:
         """Return the last round that may open. An opening blocks the loop, so results go first."""
         if time.monotonic() < self._replica.publication_end_time:
             return self._replica.machine.pool.next_round_number - 1
-        return self._get_archived_round_number()
+        return self._gates.get_max_round_number()
 
     def _get_batch_interval_s(self) -> float:
         """Return the least time between two appends."""
@@ -199,6 +220,7 @@ class Writer:
         replica = self._replica
         is_writer = replica.writer == self._name and self._reader.describe_failure() is None
         is_planned = self._planned_index == replica.position.index
+        is_planned |= replica.machine.is_round_decided
         if is_writer and not is_planned and self._scheduler_proposal_id not in self._queued:
             self._planned_index = replica.position.index
             try:
@@ -246,11 +268,12 @@ class Writer:
         """Return the monotonic time at which this coordinator should append."""
         replica = self._replica
         is_urgent = replica.has_unconfirmed_round or self._reader.describe_failure() is not None
+        is_urgent |= self._gates.may_finalize_round()
         tick_times = [
             max(replica.applied_time + replica.machine.get_tick_interval_ms(number) / 1000, start)
             for number, start in (
                 (self._get_max_round_number(), 0),
-                (self._get_archived_round_number(), replica.publication_end_time),
+                (self._gates.get_max_round_number(), replica.publication_end_time),
             )
         ]
         tick_time = replica.applied_time if is_urgent else min(tick_times)
@@ -319,7 +342,7 @@ class Writer:
         return (
             0 < len(appends) < MAX_APPENDS_IN_FLIGHT
             and sum(append.size for append in appends) < MAX_PIPELINED_SIZE
-            and not appends[-1].is_confirmation
+            and not (appends[-1].is_confirmation or replica.machine.is_round_decided)
             and (replica.has_unconfirmed_round or replica.machine.get_opening() is not None)
             and self._log.get_leader_name() == self._name
             and self._reader.failure is None
@@ -339,7 +362,8 @@ class Writer:
 
     def _build_append(self, appends: Sequence[_Append]) -> _Append:
         """Return an append that is conditional on the last of `appends`, else on the replica."""
-        replica, proposals = self._replica, self._select_proposals(appends)
+        replica, is_finalization = self._replica, self._gates.may_finalize_round()
+        proposals = {} if is_finalization else self._select_proposals(appends)
         previous = appends[-1].position if appends else replica.position
         batch = LogBatch(
             protocol_version=PROTOCOL_VERSION,
@@ -353,6 +377,8 @@ class Writer:
             applied_index=replica.position.index if appends else msgspec.UNSET,
             max_round_number=self._get_max_round_number(),
             unix_time_s=int(time.time()),
+            defers_finality=self._gates.is_enabled,
+            is_finalization=is_finalization,
         )
         data, self._append_time = msgspec.json.encode(batch), time.monotonic()
         position = chain_record(previous, data).position

@@ -8,12 +8,18 @@ from pathlib import Path
 from typing import NamedTuple
 
 import aiohttp
-import msgspec
 
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.log_archive import ArchiveClient, ArchiveListing
 from hearthline.client.storage_transport import StorageTransport
-from hearthline.coordinator.log_archive_formats import Progress, StateObject, parse_progress
+from hearthline.coordinator.log_archive_formats import (
+    HeadObject,
+    Progress,
+    StateObject,
+    decode_state_slot,
+    parse_progress,
+)
+from hearthline.coordinator.log_replay import replay_archive
 from hearthline.pool.directory import NODES_DIRECTORY
 from hearthline.pool.log_archive import (
     ADDRESSES_SLOT,
@@ -69,6 +75,8 @@ class ArchiveSearch:
         self.failures: dict[str, str] = {}  # by URL
         self._client = ArchiveClient(StorageTransport((), None, session), secret)
         self._copies: list[_Copy] = []
+        self._secret = secret
+        self._replayed_objects: dict[ObjectName, bytes] = {}  # rounds after the checkpoint
 
     @property
     def seen_round_number(self) -> int:
@@ -142,11 +150,16 @@ class ArchiveSearch:
 
     async def find_state(self) -> StateObject | None:
         """Return the latest state, after adding the storage nodes that it lists."""
-        name, state = None, None
+        name, head = None, None
         while (version := self.list_versions().get(STATE_SLOT)) and name != (STATE_SLOT, version):
             name = ObjectName(STATE_SLOT, version)
-            state = msgspec.msgpack.decode(await self.read_object(name), type=StateObject)
-            await self.add_nodes(node.url for node in state.storage_nodes)
+            head = decode_state_slot(await self.read_object(name))
+            await self.add_nodes(node.url for node in head.storage_nodes)
+        if not isinstance(head, HeadObject):
+            return head
+        state, self._replayed_objects = await replay_archive(
+            head, self.list_versions(), self.read_object, self._secret
+        )
         return state
 
     def describe_doubt(self, state: StateObject, *, trusts_disks: bool = False) -> str | None:
@@ -222,6 +235,8 @@ class ArchiveSearch:
 
     async def read_object(self, name: ObjectName) -> bytes:
         """Return the content of the first intact copy of `name`."""
+        if name in self._replayed_objects:
+            return self._replayed_objects[name]
         for copy in self._copies:
             if copy.listing.versions.get(name.slot) == name.version:
                 with suppress(*REQUEST_ERRORS, HearthlineError):

@@ -1,17 +1,19 @@
 """The objects of the log archive: their names, their encryption, and a directory that holds them.
 
 An object is named `SLOT.VERSION`. A store keeps only the highest version of each slot, so writers
-never delete, and a delayed write cannot undo a later one. See journal/log-archive.md.
+never delete, and a delayed write cannot undo a later one. A checkpoint also replaces the log
+segments of lower versions. See journal/log-archive.md and journal/archived-log.md.
 """
 
 import os
 import re
 import threading
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Mapping, Sequence
 from contextlib import suppress
 from pathlib import Path
-from typing import NamedTuple
+from typing import NamedTuple, Self
 
+import msgspec
 import zstandard
 from blake3 import blake3
 from cryptography.exceptions import InvalidTag
@@ -22,13 +24,19 @@ from hearthline.protocol.crypto import derive_seed
 from hearthline.protocol.errors import HearthlineError
 
 LOG_ARCHIVE_DIRECTORY = "log-archive"
-STATE_SLOT = "state"
-ADDRESSES_SLOT = "addresses"
+STATE_SLOT = "state"  # the head of the log; up to release 0.5.0, the whole state
+CHECKPOINT_SLOT = "checkpoint"
+SEGMENT_SLOT_PREFIX = "log-"  # followed by the index of the segment's first record
+ADDRESSES_SLOT = "addresses"  # only up to release 0.5.0
 FENCE_SLOT = "fence"  # no state or addresses with a lower version are acknowledged
 FIRST_VERSION = "0"  # also the only version of an immutable object
+# More changes of the storage nodes than a round can have. A restore adds at least this many.
+STORAGE_VERSIONS_PER_ROUND = 2**20
 
-_NAME_PATTERN = re.compile(r"([a-z][a-z0-9-]{0,99})\.([0-9-]{1,99})")
+_NAME_PATTERN = re.compile(r"([a-z][a-z0-9-]{0,99})\.([0-9-]{1,127})")
 _FORMAT_VERSION = b"\x01"
+_REQUIREMENTS_FORMAT_VERSION = b"\x02"  # the size and JSON of `Requirements` follow
+_LENGTH_SIZE = 4
 _NONCE_SIZE = 12
 _DIGEST_SIZE = 32
 
@@ -43,6 +51,40 @@ class ObjectName(NamedTuple):
         return f"{self.slot}.{self.version}"
 
 
+class LogVersion(NamedTuple):
+    """The numbers in the version of a head, checkpoint or segment, in the order of their weight."""
+
+    next_round_number: int = 0
+    storage_version: int = 0
+    final_round_number: int = 0
+    log_index: int = 0
+    log_id: int = 0  # see `Replica.log_id`
+
+    @classmethod
+    def from_text(cls, version: str) -> Self:
+        """Parse `version`. Missing numbers are 0."""
+        return cls(*(int(text or 0) for text in version.split("-")[: len(cls._fields)]))
+
+    def is_fork_of(self, other: Self) -> bool:
+        """Return whether this log began at the genesis record, although the pool had `other`."""
+        return self.log_id != other.log_id and self.storage_version < STORAGE_VERSIONS_PER_ROUND
+
+
+class Segment(NamedTuple):
+    """The object `name` holds the log records of an inclusive range."""
+
+    first_index: int
+    last_index: int
+    name: ObjectName
+
+
+class Requirements(NamedTuple):
+    """What a restore needs besides an object. Storage nodes can read this part of it."""
+
+    slots: Sequence[str] = ()
+    sealed_index: int | None = None  # up to which the checkpoint and segments must have the log
+
+
 def format_version(*numbers: int) -> str:
     """Return a version that sorts like the tuple `numbers`."""
     return "-".join(f"{number:020}" for number in numbers)
@@ -54,8 +96,69 @@ def parse_object_name(text: str) -> ObjectName | None:
 
 
 def select_latest_versions(names: Iterable[ObjectName]) -> dict[str, str]:
-    """Return the highest version of each slot in `names`."""
-    return dict(sorted(names))
+    """Return the highest version of each slot in `names`, without the replaced segments."""
+    versions = dict(sorted(names))
+    checkpoint_version = versions.get(CHECKPOINT_SLOT, "")
+    return {
+        slot: version
+        for slot, version in versions.items()
+        if version > checkpoint_version or not slot.startswith(SEGMENT_SLOT_PREFIX)
+    }
+
+
+def format_segment_slot(first_index: int) -> str:
+    """Return the slot of the segment that starts with log record `first_index`."""
+    return f"{SEGMENT_SLOT_PREFIX}{first_index}"
+
+
+def list_segments(versions: Mapping[str, str], log_id: int) -> list[Segment]:
+    """Return the segments of log `log_id` in `versions`, in order. They can overlap."""
+    return sorted(
+        Segment(
+            int(slot.removeprefix(SEGMENT_SLOT_PREFIX)), version.log_index, ObjectName(slot, text)
+        )
+        for slot, text in versions.items()
+        if slot.startswith(SEGMENT_SLOT_PREFIX)
+        and (version := LogVersion.from_text(text)).log_id == log_id
+    )
+
+
+def find_sealed_index(
+    versions: Mapping[str, str], log_id: int, segments: Iterable[Segment]
+) -> int | None:
+    """Return how far `segments` continue the checkpoint; None if log `log_id` has no checkpoint."""
+    checkpoint = LogVersion.from_text(versions.get(CHECKPOINT_SLOT, FIRST_VERSION))
+    if CHECKPOINT_SLOT not in versions or checkpoint.log_id != log_id:
+        return None
+    index = checkpoint.log_index
+    for segment in segments:
+        if segment.first_index <= index + 1:
+            index = max(index, segment.last_index)
+    return index
+
+
+def read_requirements(data: bytes) -> Requirements:
+    """Return the requirements of the encrypted object `data`."""
+    text = data[1 + _LENGTH_SIZE : _get_header_size(data)]
+    return msgspec.json.decode(text, type=Requirements) if text else Requirements()
+
+
+def find_missing_requirement(
+    name: ObjectName, requirements: Requirements, versions: Mapping[str, str]
+) -> str | None:
+    """Name something that object `name` requires, and that a store with `versions` lacks."""
+    if (required_index := requirements.sealed_index) is not None:
+        log_id = LogVersion.from_text(name.version).log_id
+        index = find_sealed_index(versions, log_id, list_segments(versions, log_id))
+        if index is None or index < required_index:
+            return f"log record {(index or 0) + 1}"
+    return next((slot for slot in requirements.slots if slot not in versions), None)
+
+
+def _get_header_size(data: bytes) -> int:
+    if data[:1] != _REQUIREMENTS_FORMAT_VERSION:
+        return 1
+    return 1 + _LENGTH_SIZE + int.from_bytes(data[1 : 1 + _LENGTH_SIZE])
 
 
 def get_log_version(versions: Mapping[str, str]) -> str:
@@ -69,18 +172,27 @@ class ObjectCipher:
     def __init__(self, secret: bytes) -> None:
         self._cipher = ChaCha20Poly1305(bytes.fromhex(derive_seed(secret, "log-archive")))
 
-    def encrypt_object(self, name: ObjectName, content: bytes) -> bytes:
+    def encrypt_object(
+        self, name: ObjectName, content: bytes, requirements: Requirements | None = None
+    ) -> bytes:
         """Return the stored form of `content`, which is valid only under `name`."""
         nonce, compressed = os.urandom(_NONCE_SIZE), zstandard.compress(content, 1)
-        return _FORMAT_VERSION + nonce + self._cipher.encrypt(nonce, compressed, str(name).encode())
+        header = _FORMAT_VERSION
+        if requirements is not None:
+            text = msgspec.json.encode(requirements)
+            header = _REQUIREMENTS_FORMAT_VERSION + len(text).to_bytes(_LENGTH_SIZE) + text
+        ciphertext = self._cipher.encrypt(nonce, compressed, str(name).encode() + header[1:])
+        return header + nonce + ciphertext
 
     def decrypt_object(self, name: ObjectName, data: bytes) -> bytes:
         """Return the content of `data`; raise if it is modified, renamed or of another pool."""
-        if data[:1] != _FORMAT_VERSION:
+        if data[:1] not in (_FORMAT_VERSION, _REQUIREMENTS_FORMAT_VERSION):
             raise HearthlineError(f"archive object {name} is corrupt, or of a later release")
-        nonce, ciphertext = data[1 : 1 + _NONCE_SIZE], data[1 + _NONCE_SIZE :]
+        size = _get_header_size(data)
+        nonce, ciphertext = data[size : size + _NONCE_SIZE], data[size + _NONCE_SIZE :]
+        associated_data = str(name).encode() + data[1:size]
         try:
-            return zstandard.decompress(self._cipher.decrypt(nonce, ciphertext, str(name).encode()))
+            return zstandard.decompress(self._cipher.decrypt(nonce, ciphertext, associated_data))
         except (InvalidTag, ValueError, zstandard.ZstdError) as error:
             raise HearthlineError(
                 f"archive object {name} is corrupt, or of another pool"
@@ -132,10 +244,11 @@ class ObjectDirectory:
         return None
 
     def write_object(self, name: ObjectName, data: bytes) -> None:
-        """Durably store `data`, and then delete all but the highest version of its slot."""
+        """Durably store `data`, and then delete the objects that the highest version replaces."""
         write_atomically(self._path / str(name), blake3(data).digest() + data, 0o600)
         with self._lock:
-            for outdated in sorted(self._list_names(name.slot))[:-1]:
+            names = self._list_names(None if name.slot == CHECKPOINT_SLOT else name.slot)
+            for outdated in set(names).difference(select_latest_versions(names).items()):
                 (self._path / str(outdated)).unlink(missing_ok=True)
         self._update_stamp()
 
@@ -155,6 +268,9 @@ class ObjectDirectory:
             with self._lock, suppress(OSError):
                 self._stamp_path.write_bytes(self._compute_stamp())
 
-    def _list_names(self, slot: str = "*") -> list[ObjectName]:
-        names = (parse_object_name(path.name) for path in self._path.glob(f"{slot}.*"))
-        return [name for name in names if name]
+    def _list_names(self, slot: str | None = None) -> list[ObjectName]:
+        prefix = "" if slot is None else f"{slot}."
+        with suppress(FileNotFoundError):
+            texts = (text for text in os.listdir(self._path) if text.startswith(prefix))
+            return [name for name in map(parse_object_name, texts) if name]
+        return []

@@ -341,3 +341,4 @@ class Batch(msgspec.Struct, frozen=True):
     entries: list[Entry]
     max_round_number: int | None = None  # that may open: a restore from the archive would skip it
     unix_time_s: int | None = None  # of the writer's wall clock; it only dates a final round
+    defers_finality: bool = False  # a round that is decided awaits `StateMachine.finalize_round`

@@ -81,6 +81,7 @@ class StateMachine:
         self._final_round: Round | None = None  # freeing it at finality would take 50 ms
         self._round: Round | None = None
         self._final_tree_view: TreeView | None = None
+        self._unix_time_s: int | None = None  # of the batch that has decided the open round
 
     @property
     def job(self) -> Job:
@@ -132,33 +133,39 @@ class StateMachine:
         deadline_ms = self._round.windows.deadlines.reveal_deadline_ms
         return 0 < self.time_ms - deadline_ms <= FAST_TICK_DURATION_MS
 
+    @property
+    def is_round_decided(self) -> bool:
+        """Whether the open round has its result. Time and the round's entries no longer apply."""
+        return self._round is not None and self._round.final_model is not None
+
+    @property
+    def _undecided_round(self) -> Round | None:
+        return None if self.is_round_decided else self._round
+
     def apply_batch(self, batch: entries.Batch) -> BatchResult:
         """Apply the next batch of the log."""
-        pool, previous_key = self.pool, self._get_status_key()
+        pool, previous_key, was_decided = self.pool, self._get_status_key(), self.is_round_decided
         self._process_time(batch.time_ms)
         outcomes = [self._process_entry(entry) for entry in batch.entries]
         record = self._final_round = None
-        if self._round is not None:
-            self._round.advance_phase()
-            if self._round.final_model is not None:
-                record = finalize_round(
-                    self.pool_id,
-                    self._secret,
-                    pool,
-                    self._round,
-                    self._finality_cache,
-                    batch.unix_time_s,
-                )
-                self._final_tree_view = self._round.build_tree_view()
-                self._final_round, self._round = self._round, None
-        elif self._can_open_round(batch.max_round_number):
+        if self._round is None and self._can_open_round(batch.max_round_number):
             self._round = Round(self.pool_id, self.spec, self._secret, pool)
             self._finality_cache = FinalityCache(self._secret)  # the last one is slow to free
             pool.advance_round_number()
-        number = self._round.number if self._round else pool.next_round_number
-        pool.status_version = max(pool.status_version, number * VERSIONS_PER_ROUND)
-        pool.status_version += self._get_status_key() != previous_key
+        elif round_ := self._undecided_round:
+            round_.advance_phase()
+        if not was_decided:
+            self._unix_time_s = batch.unix_time_s
+        if self.is_round_decided and not batch.defers_finality:
+            record = self._close_round()
+        self._advance_status_version(previous_key)
         return BatchResult(outcomes, record)
+
+    def finalize_round(self) -> RoundRecord:
+        """Make the decided round final. Its record depends only on the batches so far."""
+        previous_key, record = self._get_status_key(), self._close_round()
+        self._advance_status_version(previous_key)
+        return record
 
     def prepare_finality(self) -> Iterator[None]:
         """Do a part of the open round's finalization in advance, one short slice per iteration.
@@ -205,6 +212,8 @@ class StateMachine:
             return round_.submissions.check_commit(message, has_timely_stamp)
         if isinstance(body, Reveal):
             return round_.submissions.check_reveal(message)
+        if self.is_round_decided:
+            return Refusal(ErrorCode.TASK_CLOSED, f"round {body.round_number} is decided")
         return round_.committees.check_answer(message)
 
     def list_jobs(self) -> tuple[Job, ...]:
@@ -299,6 +308,22 @@ class StateMachine:
         """Return the storage nodes without a recent heartbeat."""
         return self.pool.storage_health.get_down_nodes(self.parameters.storage_timeout_ms)
 
+    def _close_round(self) -> RoundRecord:
+        round_, cache = self._round, self._finality_cache
+        assert round_ is not None
+        record = finalize_round(
+            self.pool_id, self._secret, self.pool, round_, cache, self._unix_time_s
+        )
+        self._final_tree_view = round_.build_tree_view()
+        self._final_round, self._round = round_, None
+        return record
+
+    def _advance_status_version(self, previous_key: tuple[object, ...]) -> None:
+        pool = self.pool
+        number = self._round.number if self._round else pool.next_round_number
+        pool.status_version = max(pool.status_version, number * VERSIONS_PER_ROUND)
+        pool.status_version += self._get_status_key() != previous_key
+
     def _count_open_batches(self) -> int:
         """Return the most batches that the open round can still take from the latest job."""
         is_latest = self._round and self._round.opening.job_number == self.pool.job_number
@@ -318,8 +343,8 @@ class StateMachine:
         is_outage = elapsed_ms > self.parameters.outage_threshold_ms
         uptime_ms = self._get_idle_interval_ms() if is_outage else elapsed_ms
         self.pool.storage_health.add_elapsed_time(uptime_ms)
-        if self._round is not None:
-            self._round.process_time(elapsed_ms, uptime_ms)
+        if round_ := self._undecided_round:
+            round_.process_time(elapsed_ms, uptime_ms)
 
     def _get_idle_interval_ms(self) -> int:
         return max(1, self.parameters.outage_threshold_ms // 4)
@@ -328,14 +353,15 @@ class StateMachine:
         if isinstance(entry, _WorkerEntry):
             outcome = self.check_message(entry.message, entries.get_commit_stamp(entry))
             return outcome or self._process_worker_entry(entry)
+        round_ = self._undecided_round
         if isinstance(entry, _AnswerEntry):
-            if self._round is None or self._round.number != entry.message.body.round_number:
+            if round_ is None or round_.number != entry.message.body.round_number:
                 return self.check_message(entry.message)
-            return self._round.committees.process_entry(entry)
+            return round_.committees.process_entry(entry)
         if isinstance(entry, SchedulerEntry):
-            if self._round is None or self._round.number != entry.round_number:
+            if round_ is None or round_.number != entry.round_number:
                 return Refusal(ErrorCode.WRONG_ROUND, f"round {entry.round_number} is not open")
-            return self._round.committees.process_entry(entry)
+            return round_.committees.process_entry(entry)
         match entry:
             case entries.HeartbeatEntry() if entry.round_number >= self.pool.next_round_number:
                 # The node counts as down, so no round with public seeds and batches finishes again.
@@ -345,25 +371,25 @@ class StateMachine:
                     "coordinators have lost their log; run `hearthline pool restore`",
                 )
             case entries.HeartbeatEntry():
-                if self._round is not None:
-                    self._round.windows.process_heartbeat(entry, self.time_ms)
+                if round_ is not None:
+                    round_.windows.process_heartbeat(entry, self.time_ms)
                 self.pool.storage_health.process_heartbeat(entry, self.time_ms)
             case entries.SlowLinksEntry():
                 self.pool.slow_links.process_report(entry, self.time_ms)
             case entries.StorageStopped():
                 self.pool.storage_health.process_stop(entry)
             case entries.ValidatorsOffline():
-                if self._round is not None and self._round.number == entry.round_number:
-                    self._round.committees.registry.set_offline_validators(entry.validators)
+                if round_ is not None and round_.number == entry.round_number:
+                    round_.committees.registry.set_offline_validators(entry.validators)
             case entries.AwaitValidators():
                 if not (entry.is_waiting and self.pool.storage_nodes):
                     self.pool.awaits_validators = entry.is_waiting
             case MeanEntry():
-                if self._round is not None and self._round.number == entry.round_number:
-                    self._round.process_mean(entry)
+                if round_ is not None and round_.number == entry.round_number:
+                    round_.process_mean(entry)
             case entries.ModelEntry():
-                if self._round is not None and self._round.number == entry.round_number:
-                    self._round.process_model(entry)
+                if round_ is not None and round_.number == entry.round_number:
+                    round_.process_model(entry)
             case entries.LeaveEntry():
                 refusal = self.check_message(entry.message)
                 return refusal or self.pool.retire_validator(entry.message.key)

@@ -18,12 +18,18 @@ from hearthline.client.log_archive import (
     ArchiveRequest,
 )
 from hearthline.client.retries import compute_backoff_s
+from hearthline.client.wire import LOST_LOG_MESSAGE
 from hearthline.pool.log_archive import (
     ADDRESSES_SLOT,
+    CHECKPOINT_SLOT,
+    SEGMENT_SLOT_PREFIX,
     STATE_SLOT,
+    LogVersion,
     ObjectDirectory,
     ObjectName,
+    find_missing_requirement,
     parse_object_name,
+    read_requirements,
     select_latest_versions,
 )
 from hearthline.protocol.crypto import Signature, Signed, compute_digest, is_signature_valid
@@ -34,6 +40,8 @@ from hearthline.storage.log_bucket import LogBucket
 from hearthline.storage.round_file import RoundFile
 from hearthline.storage.scrub import BYTES_PER_S
 from hearthline.timing import ABANDON_TIMEOUT_S, CHECK_INTERVAL_S, RESEND_TIMEOUT_S
+
+_LAST_SLOTS = {CHECKPOINT_SLOT: 1, STATE_SLOT: 2, ADDRESSES_SLOT: 3}  # the order of their copies
 
 _logger = logging.getLogger(__name__)
 
@@ -54,6 +62,7 @@ class LogArchiveService:
         self._write_count = 1  # the objects from before the start count as one write
         self._mirrored_count = 0
         self._is_mirror_slow = False
+        self._bucket_version: str | None = None  # of its head; None until it has been listed
         self._has_received_state = False
         self._notifier = Notifier()
 
@@ -81,7 +90,9 @@ class LogArchiveService:
             try:
                 await self._update_bucket(self._bucket)
             except RefusedError as error:
-                _logger.error("cannot copy the log archive to the bucket: %s", error.__cause__)
+                _logger.error(
+                    "cannot copy the log archive to the bucket: %s", error.__cause__ or error
+                )
                 self.failure_count, self._is_mirror_slow = self.failure_count + 1, True
                 self._notifier.notify_all()
                 await asyncio.sleep(compute_backoff_s(self.failure_count, RESEND_TIMEOUT_S))
@@ -91,18 +102,30 @@ class LogArchiveService:
                 self._notifier.notify_all()
 
     async def _update_bucket(self, bucket: LogBucket) -> None:
-        """Upload the state last, because it refers to the other objects."""
+        """Upload an object only once the bucket has what it requires, maybe from other nodes."""
         versions = await self._disk.run_read(self._directory.list_versions)
         stored_names = await bucket.list_archive_objects()
         stored_versions = select_latest_versions(stored_names)
-        for slot in sorted(versions, key=lambda item: (item == ADDRESSES_SLOT, item == STATE_SLOT)):
-            if stored_versions.get(slot, "") < (name := ObjectName(slot, versions[slot])).version:
-                if (data := await self._read_object(name)) is None:
-                    return await self._update_bucket(bucket)  # it was replaced or deleted
-                await bucket.write_archive_object(name, data)
-                stored_versions[slot] = name.version
+        self._bucket_version = stored_versions.get(STATE_SLOT, "")
+        self._notifier.notify_all()
+        if not _may_replace_archive(versions, self._bucket_version):
+            return None
+        for slot in sorted(versions, key=lambda item: _LAST_SLOTS.get(item, 0)):
+            name, min_version = ObjectName(slot, versions[slot]), stored_versions.get(slot, "")
+            if slot.startswith(SEGMENT_SLOT_PREFIX):
+                min_version = max(min_version, stored_versions.get(CHECKPOINT_SLOT, ""))
+            if name.version <= min_version:
+                continue
+            if (data := await self._read_object(name)) is None:
+                return await self._update_bucket(bucket)  # it was replaced or deleted
+            if missing := find_missing_requirement(name, read_requirements(data), stored_versions):
+                message = f"{name} requires {missing}, which no node has copied there yet"
+                raise RefusedError(ErrorCode.UNAVAILABLE, message)
+            await bucket.write_archive_object(name, data)
+            stored_versions[slot] = name.version
+        latest_versions = select_latest_versions(map(ObjectName._make, stored_versions.items()))
         for name in stored_names:
-            if name.version < stored_versions[name.slot]:
+            if name.version != latest_versions.get(name.slot):
                 await bucket.delete_archive_object(name)
 
     async def _read_object(self, name: ObjectName) -> bytes | None:
@@ -115,6 +138,7 @@ class LogArchiveService:
 
     async def _list_objects(self, request: web.Request) -> web.Response:
         self._check_signature(request)
+        await self._wait_for_bucket(lambda: self._bucket_version is not None)
         has_received_state = self._has_received_state  # `versions` must include that state
         versions = await self._disk.run_read(self._directory.list_versions)
         listing = ArchiveListing(
@@ -126,6 +150,7 @@ class LogArchiveService:
             self._round_file.first_round_number,
             self._directory.is_original,
             self._bucket.config if self._bucket else None,
+            bucket_version=self._bucket_version or "",
         )
         return service.encode_response(listing)
 
@@ -150,14 +175,19 @@ class LogArchiveService:
         if name.slot == STATE_SLOT and not self._directory.is_original:
             await self._disk.run_operation(self._directory.mark_original)
         self._has_received_state |= name.slot == STATE_SLOT
-        self._write_count = write_count = self._write_count + 1
-        self._notifier.notify_all()
-        # While the bucket fails, it lags instead of stopping the pool.
+        if not name.slot.startswith(SEGMENT_SLOT_PREFIX):  # it is of no use before the next head
+            self._write_count = write_count = self._write_count + 1
+            self._notifier.notify_all()
+            if "is_urgent" not in request.query:
+                await self._wait_for_bucket(lambda: self._mirrored_count >= write_count)
+        return service.encode_response(None)
+
+    async def _wait_for_bucket(self, predicate: Callable[[], bool]) -> None:
+        """While the bucket fails, it lags instead of stopping the pool."""
         if self._bucket is not None and not await self._notifier.wait_until(
-            lambda: self._mirrored_count >= write_count or self._is_mirror_slow, RESEND_TIMEOUT_S
+            lambda: predicate() or self._is_mirror_slow, RESEND_TIMEOUT_S
         ):
             self._is_mirror_slow = True
-        return service.encode_response(None)
 
     def is_signed(self, method: str, url: URL, headers: Mapping[str, str]) -> bool:
         """Return whether the holder of the pool's secret has signed a request."""
@@ -173,6 +203,17 @@ class LogArchiveService:
         if not self.is_signed(request.method, request.rel_url, request.headers):
             message = f"the request is not signed with the secret of pool {self._context.pool_id}"
             raise RefusedError(ErrorCode.UNAUTHORIZED, message)
+
+
+def _may_replace_archive(versions: Mapping[str, str], bucket_version: str) -> bool:
+    """A pool that has started again with empty disks must not replace the bucket's archive."""
+    own_version = max(versions.get(slot, "") for slot in (CHECKPOINT_SLOT, STATE_SLOT))
+    own, stored = LogVersion.from_text(own_version), LogVersion.from_text(bucket_version)
+    is_fork = bool(own_version and bucket_version) and own.is_fork_of(stored)
+    if is_fork and own_version > bucket_version:  # otherwise, it may only precede a restore
+        message = f"it holds another log of this pool: {LOST_LOG_MESSAGE}"
+        raise RefusedError(ErrorCode.UNAVAILABLE, message)
+    return not is_fork
 
 
 def _get_digest(request: web.Request) -> str:

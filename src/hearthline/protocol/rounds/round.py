@@ -273,6 +273,8 @@ class Round:
 
     def describe_delay(self) -> str | None:
         """Return what the round is waiting for, other than a deadline."""
+        if self.final_model is not None:
+            return "storage nodes to archive the round's log"
         missing_quorum = self.windows.describe_missing_quorum()
         if missing_quorum:
             return missing_quorum
