@@ -6,6 +6,7 @@ from collections.abc import Sequence
 from contextlib import suppress
 from functools import cached_property, lru_cache
 from pathlib import Path
+from typing import TypeVar
 
 import msgspec
 from nacl.signing import SigningKey
@@ -20,9 +21,12 @@ from hearthline.client.wire import (
     CREDENTIAL_HEADER,
     MAX_ENTRIES_PER_REQUEST,
     MAX_PAGE_SIZE,
+    REQUEST_STAMP_PATH,
+    STALE_REQUEST_MESSAGE,
     Accepted,
     BatchPurpose,
     Evaluation,
+    RequestStamp,
     ValidatorHeartbeat,
     create_decoder,
 )
@@ -68,7 +72,11 @@ from hearthline.protocol.records import (
 from hearthline.protocol.scoring.absences import Absence
 from hearthline.timing import LOG_CYCLE_S, RESEND_TIMEOUT_S
 
+T = TypeVar("T")
+
 MAX_REVEALS_PER_REQUEST = 128
+
+_ENTRIES_PATH = "/internal/v1/entries"
 
 
 class Outcome(msgspec.Struct, frozen=True):
@@ -78,11 +86,17 @@ class Outcome(msgspec.Struct, frozen=True):
     refusal: Refusal | None = None
     time_ms: int | None = None  # the log's timestamp of an entry, other than an upload
     log_time_ms: tuple[int, int] | None = None  # at the answer: the pool time, and the log's uptime
+    log_id: int | None = None  # of the log with those times; a restore changes it
 
     def raise_refusal(self) -> None:
         """Raise `refusal`, if it is set."""
         if self.refusal is not None:
             raise RefusedError.from_refusal(self.refusal)
+
+
+def is_stale_request(error: RefusedError) -> bool:
+    """Return whether the request was not applied, because a later one or a restore came first."""
+    return error.refusal.message == STALE_REQUEST_MESSAGE
 
 
 class CoordinatorClient(StatusClient):
@@ -336,16 +350,44 @@ class CoordinatorClient(StatusClient):
         outcomes: list[Outcome] = []
         for start in range(0, len(entries), MAX_ENTRIES_PER_REQUEST):
             page = list(entries[start : start + MAX_ENTRIES_PER_REQUEST])
-            path, send_ms = "/internal/v1/entries", get_monotonic_ms()
             if any(isinstance(entry, OperatorEntry) for entry in page):
-                # A delayed duplicate of this request must not undo a later one.
-                path += f"?idempotency_key={secrets.token_hex(16)}"
-            is_urgent = isinstance(page[-1], HeartbeatEntry)
-            request = Request(path, msgspec.json.encode(page), is_urgent=is_urgent)
-            decoder = create_decoder(list[Outcome])
-            outcomes += await self._transport.send_request(request, decoder.decode)
-            if (time_ms := outcomes[-1].time_ms) is not None:
-                self._clock.observe_timestamp(time_ms, send_ms)
+                outcomes += await self.send_change(_ENTRIES_PATH, list[Outcome], page)
+            else:
+                outcomes += await self._append_storage_entries(page)
+        return outcomes
+
+    async def send_change(self, path: str, response_type: type[T], message: object) -> T:
+        """POST the operator's `message`. No delayed copy of it can undo a later request."""
+        key = secrets.token_hex(16)
+        while True:
+            stamp = await self.send_request(REQUEST_STAMP_PATH, RequestStamp)
+            query = f"idempotency_key={key}&log_id={stamp.log_id}&log_index={stamp.log_index}"
+            try:
+                return await self.send_request(f"{path}?{query}", response_type, message)
+            except RefusedError as error:
+                if not is_stale_request(error):
+                    raise
+
+    async def _append_storage_entries(
+        self, entries: list[StorageEntry | OperatorEntry]
+    ) -> list[Outcome]:
+        """A heartbeat has times of the log that answered last, so a restored log refuses it."""
+        path, send_ms = _ENTRIES_PATH, get_monotonic_ms()
+        if (is_heartbeat := isinstance(entries[-1], HeartbeatEntry)) and self._log_id is not None:
+            path += f"?log_id={self._log_id}"
+        request = Request(path, msgspec.json.encode(entries), is_urgent=is_heartbeat)
+        try:
+            decoder: msgspec.json.Decoder[list[Outcome]] = create_decoder(list[Outcome])
+            outcomes = await self._transport.send_request(request, decoder.decode)
+        except RefusedError as error:
+            if is_stale_request(error):
+                self._log_id = None
+                self._clock.clear_upper_bound()
+            raise
+        if (time_ms := outcomes[-1].time_ms) is not None:
+            self._clock.observe_timestamp(time_ms, send_ms)
+        if is_heartbeat and self._log_id is None:
+            self._log_id = outcomes[-1].log_id
         return outcomes
 
     async def append_reveal(self, entry: RevealEntry) -> Outcome:

@@ -29,6 +29,10 @@ class PoolTimeEstimate:
         bound = self._upper_bound
         return None if bound is None else _project_bound(*bound, get_monotonic_ms())
 
+    def clear_upper_bound(self) -> None:
+        """Forget the timestamps of a log that a restore has replaced."""
+        self._upper_bound = None
+
     def observe_clock(self, time_ms: int, send_ms: float) -> None:
         """Adopt a node's clock reading `time_ms`, which it took after monotonic time `send_ms`."""
         # A previous offset within the bounds of this sample is the tighter estimate; one above

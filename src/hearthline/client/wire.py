@@ -22,6 +22,8 @@ POOL_HEADER = "Hearthline-Pool"  # the ID of the pool that answers
 SIGNATURE_HEADER = "Hearthline-Signature"  # of a `FeedRequest`
 CREDENTIAL_HEADER = "Hearthline-Credential"  # a `Signed[FeedRequest]`, which opens a stream
 SLOW_NODES_PATH = "/v1/slow-nodes"
+REQUEST_STAMP_PATH = "/internal/v1/request-stamp"
+STALE_REQUEST_MESSAGE = "a later request or a restore has overtaken this request"
 ARCHIVED_PATH = "/internal/v1/archived"
 LOST_LOG_MESSAGE = "the coordinators have lost their log"  # in a refusal and in an alert
 STREAM_PATH = "/v1/stream"
@@ -36,6 +38,13 @@ MAX_REPORTS_PER_REQUEST = 16
 
 # `msgspec.json.decode` analyzes a type other than a Struct again in every call.
 create_decoder: Callable[[Any], msgspec.json.Decoder[Any]] = cache(msgspec.json.Decoder)
+
+
+class RequestStamp(msgspec.Struct, frozen=True):
+    """Where the log was when a request that changes the pool was issued."""
+
+    log_id: int  # a restore changes it
+    log_index: int
 
 
 class Accepted(msgspec.Struct, frozen=True):

@@ -7,7 +7,7 @@ import msgspec
 
 from hearthline.coordinator.replication.log import LogPosition, LogRecord
 from hearthline.protocol.committees.records import TreeView
-from hearthline.protocol.crypto import Digest, PublicKey
+from hearthline.protocol.crypto import Count, Digest, PublicKey
 from hearthline.protocol.entries import Entry
 from hearthline.protocol.errors import HearthlineError, Refusal
 from hearthline.protocol.messages import Receipt
@@ -26,6 +26,20 @@ class Proposal(msgspec.Struct, Generic[EntryT], frozen=True, omit_defaults=True)
     id: Identifier
     entries: list[EntryT]
     idempotency_key: Identifier | None = None  # later proposals with this key are not applied
+    issue_index: int | None = None  # it is not applied after a proposal with a higher one
+
+
+class RequestIdentity(msgspec.Struct, frozen=True):
+    """The query of a request that changes the pool. It applies at most once, and never late.
+
+    A repeated `idempotency_key` returns the first outcomes. A request is refused if one with a
+    later `RequestStamp` has been applied, or after a restore: only a client that still waits
+    renews its stamp.
+    """
+
+    idempotency_key: Identifier | None = None
+    log_id: Count | None = None
+    log_index: Count | None = None
 
 
 class LogBatch(msgspec.Struct, Generic[ProposalT], frozen=True, kw_only=True):
@@ -82,6 +96,7 @@ class Checkpoint(msgspec.Struct, frozen=True):
     may_lack_settlements: bool = False  # from a restore until the next settlement
     final_tree_view: TreeView | None = None  # of round `final_round_number`
     log_id: int = 0  # see `Replica.log_id`
+    issue_index: int = 0  # the highest of the applied proposals
     format_version: Literal[1, 2] = 2
 
 

@@ -7,11 +7,18 @@ import msgspec
 from aiohttp import web
 
 from hearthline.client.coordinator import Outcome
-from hearthline.client.wire import ARCHIVED_PATH, MAX_ENTRIES_PER_REQUEST, Accepted, WorkerResult
+from hearthline.client.wire import (
+    ARCHIVED_PATH,
+    MAX_ENTRIES_PER_REQUEST,
+    REQUEST_STAMP_PATH,
+    Accepted,
+    RequestStamp,
+    WorkerResult,
+)
 from hearthline.coordinator import round_tables
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
-from hearthline.coordinator.formats import Identifier, Proposal
+from hearthline.coordinator.formats import Proposal, RequestIdentity
 from hearthline.coordinator.pool_api import HeaderQuery, get_header
 from hearthline.coordinator.replication.log import LOG_START, MAX_RECORD_SIZE
 from hearthline.coordinator.tokens import OPERATOR
@@ -39,10 +46,6 @@ Entries = Annotated[
 Keys = Annotated[list[PublicKey], msgspec.Meta(max_length=MAX_ENTRIES_PER_REQUEST)]
 
 ENDPOINTS = EndpointTable()
-
-
-class _EntriesQuery(msgspec.Struct):
-    idempotency_key: Identifier | None = None
 
 
 class _MeanInputsQuery(LongPollQuery):
@@ -75,11 +78,11 @@ class _NextRecordQuery(msgspec.Struct):
     "POST", "/internal/v1/entries", list[Outcome], max_size=MAX_PROPOSAL_SIZE, caller="storage"
 )
 async def append_entries(
-    coordinator: Coordinator, parameters: _EntriesQuery, message: Entries, principal: str
+    coordinator: Coordinator, parameters: RequestIdentity, message: Entries, principal: str
 ) -> list[Outcome]:
     """Log entries. A request that repeats an `idempotency_key` only returns the first outcomes."""
     if principal == OPERATOR:
-        outcomes = await coordinator.submissions.append_entries(message, parameters.idempotency_key)
+        outcomes = await coordinator.submissions.append_entries(message, parameters)
         if any(isinstance(entry, OperatorEntry) for entry in message):
             try:
                 await coordinator.archiver.wait_for_state()
@@ -94,7 +97,9 @@ async def append_entries(
                 ErrorCode.UNAUTHORIZED,
                 f"the token of {principal} does not allow this {type(entry).__name__}",
             )
-    return await coordinator.submissions.append_entries(message, None)
+    return await coordinator.submissions.append_entries(
+        message, RequestIdentity(log_id=parameters.log_id)
+    )
 
 
 def _moves_storage(entry: StorageEntry | OperatorEntry) -> bool:
@@ -102,6 +107,13 @@ def _moves_storage(entry: StorageEntry | OperatorEntry) -> bool:
     if not isinstance(entry, SetStorageNodes):
         return False
     return {node.url for node in entry.nodes} != {node.url for node in entry.previous or ()}
+
+
+@ENDPOINTS.add_endpoint("GET", REQUEST_STAMP_PATH, RequestStamp)
+async def get_request_stamp(coordinator: Coordinator) -> RequestStamp:
+    """Get the stamp of a request that is about to change the pool."""
+    await coordinator.reader.wait_for_head()
+    return RequestStamp(coordinator.replica.log_id, coordinator.replica.position.index)
 
 
 @ENDPOINTS.add_endpoint("GET", ARCHIVED_PATH, Accepted)

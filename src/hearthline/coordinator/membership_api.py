@@ -18,6 +18,7 @@ from hearthline.client.sessions import is_node_running
 from hearthline.client.wire import Accepted
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
+from hearthline.coordinator.formats import RequestIdentity
 from hearthline.coordinator.writer import MAX_PROPOSAL_SIZE
 from hearthline.pool.config import CoordinatorConfig, PoolConfig, record_shared_hosts
 from hearthline.pool.config_editing import write_coordinators
@@ -55,10 +56,14 @@ async def follow_coordinator_list(coordinator: Coordinator) -> None:
                 _logger.warning("cannot save the coordinators in %s: %s", pool.config_path, error)
 
 
-async def _append_entry(coordinator: Coordinator, entry: entries.MembershipEntry) -> None:
-    (outcome,), _ = await coordinator.writer.propose_entries([entry])
-    if isinstance(outcome, Refusal):
-        raise RefusedError.from_refusal(outcome)
+async def _append_entry(
+    coordinator: Coordinator, entry: entries.MembershipEntry | None, identity: RequestIdentity
+) -> None:
+    """A request without an `entry` is logged too, so that no repetition of it can have one."""
+    outcomes, _ = await coordinator.writer.propose_entries([entry] if entry else [], identity)
+    for outcome in outcomes:
+        if isinstance(outcome, Refusal):
+            raise RefusedError.from_refusal(outcome)
 
 
 @ENDPOINTS.add_endpoint("GET", joining.COORDINATORS_PATH, CoordinatorList)
@@ -70,12 +75,11 @@ async def get_coordinators(coordinator: Coordinator) -> CoordinatorList:
 
 @ENDPOINTS.add_endpoint("POST", joining.COORDINATORS_PATH, CoordinatorList)
 async def change_coordinators(
-    coordinator: Coordinator, message: CoordinatorChange
+    coordinator: Coordinator, parameters: RequestIdentity, message: CoordinatorChange
 ) -> CoordinatorList:
     """Add or remove a coordinator. A repetition changes nothing."""
     current = await get_coordinators(coordinator)
-    if entry := _plan_coordinators(coordinator, current, message):
-        await _append_entry(coordinator, entry)
+    await _append_entry(coordinator, _plan_coordinators(coordinator, current, message), parameters)
     await coordinator.archiver.wait_for_state()
     return await get_coordinators(coordinator)
 
@@ -124,9 +128,11 @@ def _plan_storage_nodes(
 
 
 @ENDPOINTS.add_endpoint("POST", joining.JOIN_GRANTS_PATH, Accepted, max_size=MAX_PROPOSAL_SIZE)
-async def set_join_grant(coordinator: Coordinator, message: entries.SetJoinGrant) -> Accepted:
+async def set_join_grant(
+    coordinator: Coordinator, parameters: RequestIdentity, message: entries.SetJoinGrant
+) -> Accepted:
     """Create or revoke a join token. A restore revokes all, so this waits for no archive."""
-    await _append_entry(coordinator, message)
+    await _append_entry(coordinator, message, parameters)
     return Accepted()
 
 
@@ -189,9 +195,8 @@ async def _redeem_grant(
         change = _plan_storage_nodes(coordinator, config, name)
     if request.is_dry_run:
         return
-    await _append_entry(
-        coordinator, entries.RedeemJoinGrant(grant.token_key, request.recipient_key, change)
-    )
+    entry = entries.RedeemJoinGrant(grant.token_key, request.recipient_key, change)
+    await _append_entry(coordinator, entry, RequestIdentity())  # the grant applies only once
     _logger.info("%s has joined", name)
     if grant.role == "coordinator":  # a write quorum may need a storage node that is yet to start
         with suppress(RefusedError):

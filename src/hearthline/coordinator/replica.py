@@ -55,6 +55,7 @@ MAX_IDEMPOTENCY_KEYS = 4096
 PUBLIC_WAKEUPS_PER_ITERATION = 16
 RESULTS_PER_S = 30_000  # that the coordinators of a pool send to home nodes at finality
 
+_STALE_OFFSET = -1  # of a proposal that a later request has overtaken
 _LOG_ID_DIGITS = 12  # hexadecimal; a JSON number has at most 53 exact bits
 
 _logger = logging.getLogger(__name__)
@@ -106,12 +107,14 @@ class Replica:
         self.trimmed_index = 0
         self.waiters = Waiters()
         self.public_waiters = Waiters(PUBLIC_WAKEUPS_PER_ITERATION)
-        self.on_applied: Callable[[str, AppliedProposal], None] = lambda proposal_id, result: None
+        # Gets each proposal's ID, and its result, or None if a later request has overtaken it.
+        self.on_applied: Callable[[str, AppliedProposal | None], None] = lambda *_: None
         self._genesis_json, self._genesis = genesis_json, decode_genesis(genesis_json)
         self._secret = secret
         self._checkpoint_index = 0
         self._checkpoint_tree_view: TreeView | None = None
         self._stored_outcomes: dict[str, list[StoredOutcome]] = {}
+        self._issue_index = 0
         self._status: Status | None = None
         self._unconfirmed: RoundRecord | None = None
         self._final_index = 0  # of the record that decided the latest round, or made it final
@@ -180,6 +183,7 @@ class Replica:
             self._checkpoint_tree_view = checkpoint.final_tree_view
             self.may_lack_settlements = checkpoint.may_lack_settlements
             self._stored_outcomes = dict(checkpoint.stored_outcomes)
+            self._issue_index = checkpoint.issue_index
             self._status, self._unconfirmed = None, None
             self.clock.observe_timestamp(self.machine.time_ms)
             self._save_checkpoint(checkpoint)
@@ -348,6 +352,9 @@ class Replica:
                 self._store_settlement(entry, tuple(refunds))
         self.may_lack_settlements &= len(pool.settled_rounds) == settlement_count
         for proposal, offset in zip(batch.proposals, offsets, strict=True):
+            if offset == _STALE_OFFSET:
+                self.on_applied(proposal.id, None)
+                continue
             outcomes = self._select_outcomes(proposal, offset, result.outcomes)
             self.on_applied(proposal.id, AppliedProposal(outcomes, self.machine.time_ms))
         return result.record
@@ -362,6 +369,11 @@ class Replica:
             if proposal.idempotency_key in self._stored_outcomes:
                 offsets.append(None)
                 continue
+            if proposal.issue_index is not None:
+                if proposal.issue_index < self._issue_index:
+                    offsets.append(_STALE_OFFSET)
+                    continue
+                self._issue_index = proposal.issue_index
             if proposal.idempotency_key is not None:
                 self._stored_outcomes[proposal.idempotency_key] = []
             offsets.append(len(entries))
@@ -422,6 +434,7 @@ class Replica:
             self.may_lack_settlements,
             final_tree_view=self.get_tree_view(),
             log_id=self.log_id,
+            issue_index=self._issue_index,
         )
 
     def _save_checkpoint(self, checkpoint: Checkpoint | None) -> None:

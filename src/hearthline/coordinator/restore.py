@@ -93,6 +93,10 @@ def rebase_database(pool: PoolDirectory, path: Path, history: LostHistory) -> Po
         closing(sqlite3.connect(path)) as connection,
     ):
         replica = _replay_snapshot(pool, read_snapshot(connection), database)
+        if replica.machine.is_round_decided:  # the next record may have made it final
+            replica.finalize_round()
+            replica.confirm_round()
+            database.flush_changes()
         machine, state, open_round = replica.machine, replica.machine.pool, history.open_round
         if opening := machine.get_opening():
             open_round = OpenRound(machine.count_undisclosed_batches(), opening.validators)

@@ -18,6 +18,7 @@ from hearthline.coordinator.addresses import (
     check_address_limits,
 )
 from hearthline.coordinator.concurrency import RateLimiter, WeightedSemaphore
+from hearthline.coordinator.formats import RequestIdentity
 from hearthline.coordinator.log_archiver import LogArchiver
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import AppliedProposal, Replica
@@ -195,11 +196,11 @@ class SubmissionHandler:
         return self._sign_outcome(outcome)
 
     async def append_entries(
-        self, entries: Sequence[StorageEntry | OperatorEntry], idempotency_key: str | None
+        self, entries: Sequence[StorageEntry | OperatorEntry], identity: RequestIdentity
     ) -> list[SignedOutcome]:
         """Log the entries of the operator or of a storage node."""
         uploads = [entry for entry in entries if isinstance(entry, RevealEntry | SumEntry)]
-        if uploads and len(uploads) == len(entries) and idempotency_key is None:
+        if uploads and len(uploads) == len(entries) and identity.idempotency_key is None:
             outcomes, time_ms = await self._submit_entries(uploads), None
         else:
             entries = [
@@ -208,7 +209,7 @@ class SubmissionHandler:
                 else entry
                 for entry in entries
             ]
-            outcomes, time_ms = await self._writer.propose_entries(list(entries), idempotency_key)
+            outcomes, time_ms = await self._writer.propose_entries(list(entries), identity)
         if len(outcomes) != len(entries):
             raise RefusedError(ErrorCode.MALFORMED, "idempotency_key was used for other entries")
         for index, (entry, outcome) in enumerate(zip(entries, outcomes, strict=True)):
@@ -318,7 +319,8 @@ class SubmissionHandler:
             return SignedOutcome(None, answer, time_ms)
         pool = self._replica.machine.pool
         log_time_ms = None if time_ms is None else (pool.time_ms, pool.storage_health.uptime_ms)
-        return SignedOutcome(answer, None, time_ms, log_time_ms)
+        log_id = None if time_ms is None else self._replica.log_id
+        return SignedOutcome(answer, None, time_ms, log_time_ms, log_id)
 
 
 def _get_stamped(entry: _SubmittedEntry) -> tuple[Signed[Any], int | UnsetType]:

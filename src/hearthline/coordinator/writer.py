@@ -18,8 +18,9 @@ import msgspec
 from msgspec import Raw
 
 from hearthline.client.failover import cancel_task
+from hearthline.client.wire import STALE_REQUEST_MESSAGE
 from hearthline.coordinator.clock import MAX_APPENDS_IN_FLIGHT
-from hearthline.coordinator.formats import MAX_BATCH_SIZE, LogBatch, Proposal
+from hearthline.coordinator.formats import MAX_BATCH_SIZE, LogBatch, Proposal, RequestIdentity
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import AppliedProposal, Replica, list_deadlines
@@ -51,6 +52,8 @@ MAX_PIPELINED_SIZE = 2**21  # no append starts behind this many uncommitted byte
 # Less than etcd's gateway parses. An append that overtakes its predecessor there is repeated.
 LOG_BYTES_PER_S = 16e6
 BATCHES_UNTIL_DEADLINE = 100  # between its bounds, the batch interval shrinks as a deadline nears
+
+_NO_IDENTITY = RequestIdentity()
 
 _logger = logging.getLogger(__name__)
 
@@ -128,11 +131,16 @@ class Writer:
         return len(self._queued) + len(self._forwarded)
 
     def propose_entries(
-        self, entries: list[Entry], idempotency_key: str | None = None
+        self, entries: list[Entry], identity: RequestIdentity = _NO_IDENTITY
     ) -> asyncio.Future[AppliedProposal]:
         """Log `entries`. After `unavailable`, they may or may not be in the log."""
+        if identity.log_id not in (None, self._replica.log_id):
+            self._reader.require_available()  # the replica may not have the log's first record
+            raise _create_stale_error()
         proposal_id = self._create_proposal_id()
-        self.enqueue_proposal(Proposal(proposal_id, entries, idempotency_key))
+        self.enqueue_proposal(
+            Proposal(proposal_id, entries, identity.idempotency_key, identity.log_index)
+        )
         future: asyncio.Future[AppliedProposal] = asyncio.get_running_loop().create_future()
         self._futures[proposal_id] = (future, time.monotonic())
         return future
@@ -407,14 +415,18 @@ class Writer:
             forwarded = {key: encoded for key, (encoded, _) in self._forwarded.items()}
             self._queued, self._forwarded = forwarded | self._queued, {}
 
-    def _resolve_proposal(self, proposal_id: str, result: AppliedProposal) -> None:
+    def _resolve_proposal(self, proposal_id: str, result: AppliedProposal | None) -> None:
         self._queued.pop(proposal_id, None)
         self._forwarded.pop(proposal_id, None)
         self._heartbeat_ids.pop(proposal_id, None)
         if proposal_id in self._futures:
             future, creation_time = self._futures.pop(proposal_id)
             self._reader.record_barrier(creation_time)
-            if not future.done():
+            if future.done():
+                return
+            if result is None:
+                future.set_exception(_create_stale_error())
+            else:
                 future.set_result(result)
 
     def _fail_proposals(self, reason: str) -> None:
@@ -423,6 +435,10 @@ class Writer:
         for future, _ in futures.values():
             if not future.done():
                 future.set_exception(RefusedError(ErrorCode.UNAVAILABLE, reason))
+
+
+def _create_stale_error() -> RefusedError:
+    return RefusedError(ErrorCode.STALE_SEQUENCE_NUMBER, STALE_REQUEST_MESSAGE)
 
 
 def compute_closing_delay_s(status: Status, heartbeat: HeartbeatEntry) -> float:

@@ -85,7 +85,7 @@ async def create_join_token(
     config = msgspec.structs.replace(config, removed_storage=None)
     data, token_key = msgspec.msgpack.encode(config), get_public_key(token.signing_key)
     grant = JoinGrant(name, roles[name], token_key, now_s + lifetime_s, zlib.compress(data))
-    await connection.coordinator.send_request(
+    await connection.coordinator.send_change(
         JOIN_GRANTS_PATH, Accepted, SetJoinGrant(name, grant, now_s)
     )
     write_atomically(pool.get_joined_marker(name), b"")
@@ -96,7 +96,7 @@ async def create_join_token(
 async def revoke_join_token(connection: PoolClients, name: str) -> None:
     """Revoke the join token of node `name`, if it has one."""
     entry = SetJoinGrant(name, None, int(time.time()))
-    await connection.coordinator.send_request(JOIN_GRANTS_PATH, Accepted, entry)
+    await connection.coordinator.send_change(JOIN_GRANTS_PATH, Accepted, entry)
 
 
 async def update_coordinators(
@@ -104,8 +104,8 @@ async def update_coordinators(
 ) -> None:
     """Log any `change`, and bring pool.toml and `pool.config` to the pool's coordinators."""
     if len(pool.config.coordinators) > 1:
-        nodes = await connection.coordinator.send_request(
-            COORDINATORS_PATH, CoordinatorList, change
-        )
+        client = connection.coordinator
+        send = client.send_change if change else client.send_request
+        nodes = await send(COORDINATORS_PATH, CoordinatorList, change)
         write_coordinators(pool.config_path, nodes)
         pool.config = nodes.update_config(pool.config)
