@@ -1,9 +1,15 @@
 import asyncio
 import shutil
 
+import pytest
+
 from hearthline.client.coordinator_transport import CoordinatorTransport
+from hearthline.client.joining import COORDINATORS_PATH, CoordinatorChange
+from hearthline.pool.coordinator_list import CoordinatorList
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.entries import AddData
+from hearthline.protocol.errors import RefusedError
+from tests.support import storage_cluster
 from tests.support.liveness import wait_until
 from tests.support.synthetic_pool import create_segment
 
@@ -53,3 +59,47 @@ async def test_upload_ends_without_a_slow_coordinator(replicated_cluster, tmp_pa
     digest = create_segment(tmp_path / "new", seed=1).held_out_digest
     assert await asyncio.wait_for(client.upload_held_out(tmp_path / "new" / digest), 60) == digest
     assert (replicated_cluster.pool.held_out_directory / digest).exists()
+
+
+async def test_file_that_no_coordinator_has_is_fetched_from_the_archive(tmp_path):
+    async with storage_cluster.run_cluster(tmp_path, storage_count=1, value_count=1000) as cluster:
+        path = cluster.pool.held_out_directory / cluster.pool.genesis.data.held_out_digest
+        content = path.read_bytes()
+        path.unlink()
+        await storage_cluster.wait_until(path.exists)
+        assert path.read_bytes() == content
+
+
+async def test_alert_names_a_file_that_is_found_nowhere(cluster):
+    (
+        cluster.pool.held_out_directory / (digest := cluster.pool.genesis.data.held_out_digest)
+    ).unlink()
+
+    async def has_alert():
+        return digest in str(await cluster.client.send_request("/v1/alerts", list))
+
+    await storage_cluster.wait_until(has_alert)
+
+
+async def test_coordinator_is_removed_only_once_the_others_have_its_files(
+    replicated_cluster, tmp_path
+):
+    cluster, name = replicated_cluster, "coordinator-1"
+    cluster.processes.kill_node(name)
+    ignore = shutil.ignore_patterns("nodes", "held-out")
+    pool_copy = PoolDirectory(shutil.copytree(cluster.pool.path, tmp_path / "copy", ignore=ignore))
+    pool_copy.held_out_directory.touch()  # no file can be stored there
+    data_directory = cluster.pool.get_node_directory(name)
+    cluster.processes.start_coordinator(name, pool=pool_copy, data_directory=data_directory)
+    await cluster.wait_for_health(name)
+    request = (COORDINATORS_PATH, CoordinatorList, CoordinatorChange("coordinator-2", None))
+
+    async def is_refused():
+        with pytest.raises(RefusedError) as caught:
+            await cluster.create_client("coordinator-0", timeout_s=1).send_change(*request)
+        return f"still being copied to {name}" in str(caught.value)
+
+    await storage_cluster.wait_until(is_refused)
+    pool_copy.held_out_directory.unlink()
+    pool_copy.held_out_directory.mkdir(exist_ok=True)
+    assert len((await cluster.client.send_change(*request)).nodes) == 2

@@ -181,3 +181,15 @@ async def test_pool_with_empty_disks_keeps_the_archive_in_its_bucket(tmp_path, b
 
             await wait_until(is_refused)
             assert await bucket.list_archive_objects() == names
+
+
+async def test_request_for_one_storage_process_is_valid_at_no_other(tmp_path):
+    async with run_cluster(tmp_path, storage_count=2, value_count=1000) as cluster:
+        client, name = ArchiveClient(cluster.client, cluster.pool.secret), ObjectName("object")
+        await client.write_object("storage-0", name, b"data")
+        client._process_ids["storage-1"] = client._process_ids["storage-0"]
+        cluster.processes.restart_node("storage-0")
+        await cluster.wait_until_healthy("storage-0")
+        for node_name in cluster.names:
+            with pytest.raises(RefusedError, match="not signed"):
+                await client.write_object(node_name, name, b"data")

@@ -5,7 +5,12 @@ from pathlib import Path
 import pytest
 
 from devtools.simulation import world
-from hearthline.client.log_archive import ARCHIVE_SIGNATURE_HEADER, LOG_ARCHIVE_PATH, ArchiveClient
+from hearthline.client.log_archive import (
+    ARCHIVE_SIGNATURE_HEADER,
+    LOG_ARCHIVE_PATH,
+    ArchiveClient,
+    format_target,
+)
 from tests.support.storage_cluster import read_raw_response, run_cluster
 
 NODE = "storage-0"
@@ -53,7 +58,9 @@ async def test_memory_of_unsigned_uploads_does_not_grow_with_their_count(
 
 async def test_burst_of_unsigned_uploads_displaces_no_write_of_the_log_archive(single_node_cluster):
     cluster = single_node_cluster
-    options = ArchiveClient(cluster.client, world.SECRET)._build_options("PUT", "invalid-name")
+    client = ArchiveClient(cluster.client, world.SECRET)
+    target = format_target((await client.list_objects(NODE)).process_id, "invalid-name")
+    options = client._build_options("PUT", target)
     header = f"{ARCHIVE_SIGNATURE_HEADER}: {options['headers'][ARCHIVE_SIGNATURE_HEADER]}\r\n"
     head = (
         f"PUT {LOG_ARCHIVE_PATH}/invalid-name HTTP/1.1\r\nHost: test\r\nContent-Length: 60000\r\n"

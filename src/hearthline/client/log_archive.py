@@ -51,8 +51,16 @@ class ArchiveRequest(Signable, frozen=True):
 
     domain: ClassVar[str] = "log-archive"
     method: str
-    name: str  # empty for a listing
+    name: str  # `format_target`; empty for a listing
     body_digest: str  # empty without a body
+
+
+def format_target(process_id: str, name: str) -> str:
+    """Bind a request for the object `name` to one process, so that no other accepts a copy of it.
+
+    A repeated head would otherwise make a restarted node vouch for a rolled-back disk.
+    """
+    return f"{process_id}/{name}" if process_id and name else name
 
 
 class ArchiveListing(msgspec.Struct, frozen=True):
@@ -68,6 +76,7 @@ class ArchiveListing(msgspec.Struct, frozen=True):
     is_original: bool = False  # see `ObjectDirectory`
     object_store: ObjectStoreConfig | None = None
     bucket_version: str = ""  # of the head in the bucket, when the node last listed that
+    process_id: str = ""  # random; empty up to release 0.5.0
 
 
 class ArchiveClient:
@@ -77,21 +86,28 @@ class ArchiveClient:
         self.storage = storage
         self.cipher = ObjectCipher(secret)
         self._signing_key = derive_signing_key(secret)
+        self._process_ids: dict[str, str] = {}  # by node name, from the last listing
 
     async def list_objects(self, node_name: str) -> ArchiveListing:
         """Return the listing of the node `node_name`."""
         options = self._build_options("GET", "")
-        return await self.storage.send_request(
+        listing = await self.storage.send_request(
             node_name, "GET", LOG_ARCHIVE_PATH, ArchiveListing, timeout=_READ_TIMEOUT, **options
         )
+        self._process_ids[node_name] = listing.process_id
+        return listing
 
     async def read_object(self, node_name: str, name: ObjectName) -> bytes:
         """Return the encrypted object `name`."""
-        path, options = f"{LOG_ARCHIVE_PATH}/{name}", self._build_options("GET", str(name))
-        async with self.storage.open_response(
-            node_name, "GET", path, timeout=_READ_TIMEOUT, **options
-        ) as response:
-            return await response.read()
+
+        async def send_request(target: str) -> bytes:
+            path, options = f"{LOG_ARCHIVE_PATH}/{name}", self._build_options("GET", target)
+            async with self.storage.open_response(
+                node_name, "GET", path, timeout=_READ_TIMEOUT, **options
+            ) as response:
+                return await response.read()
+
+        return await self._call_process(node_name, name, send_request)
 
     async def write_object(
         self, node_name: str, name: ObjectName, data: bytes, *, is_urgent: bool = False
@@ -101,13 +117,25 @@ class ArchiveClient:
         Unless `is_urgent`, the node first tries to copy it to the bucket.
         """
         digest = await asyncio.to_thread(compute_digest, data)
-        options = self._build_options("PUT", str(name), digest)
-        options["headers"]["Content-Length"] = str(len(data))
-        options["data"] = split_buffer(data)
-        options["timeout"] = aiohttp.ClientTimeout(REQUEST_TIMEOUT_S + len(data) / _MIN_BYTES_PER_S)
         path = f"{LOG_ARCHIVE_PATH}/{name}?body_digest={digest}"
         path += "&is_urgent=true" if is_urgent else ""
-        await self.storage.send_request(node_name, "PUT", path, type(None), **options)
+        timeout = aiohttp.ClientTimeout(REQUEST_TIMEOUT_S + len(data) / _MIN_BYTES_PER_S)
+
+        async def send_request(target: str) -> None:
+            options = self._build_options("PUT", target, digest)
+            options["headers"]["Content-Length"] = str(len(data))
+            options |= {"data": split_buffer(data), "timeout": timeout}
+            await self.storage.send_request(node_name, "PUT", path, type(None), **options)
+
+        await self._call_process(node_name, name, send_request)
+
+    async def _call_process(
+        self, node_name: str, name: ObjectName, send_request: Callable[[str], Awaitable[ResultT]]
+    ) -> ResultT:
+        """Only a listing learns of a restart, because the node may then lack earlier objects."""
+        if node_name not in self._process_ids:
+            await self.list_objects(node_name)
+        return await send_request(format_target(self._process_ids[node_name], str(name)))
 
     def _build_options(self, method: str, name: str, body_digest: str = "") -> dict[str, Any]:
         message = sign_message(self._signing_key, "", ArchiveRequest(method, name, body_digest))
@@ -215,6 +243,12 @@ class ArchiveWriter:
             except (*REQUEST_ERRORS, HearthlineError):  # a higher version may have replaced it
                 continue
         return None
+
+    async def read_content(self, name: ObjectName) -> bytes | None:
+        """Like `read_intact_object`, but return the decrypted content."""
+        if (data := await self.read_intact_object(name)) is None:
+            return None
+        return await asyncio.to_thread(self._client.cipher.decrypt_object, name, data)
 
     def list_latest_versions(self) -> dict[str, str]:
         """Return the latest version of each slot on the listed nodes."""

@@ -3,7 +3,7 @@
 import asyncio
 import logging
 import time
-from collections.abc import Mapping
+from collections.abc import AsyncIterator, Mapping
 from pathlib import Path
 
 import msgspec
@@ -13,7 +13,7 @@ from hearthline.pool import directory as layout
 from hearthline.pool.files import check_stored_file
 from hearthline.pool.log_archive import FIRST_VERSION, ObjectDirectory, ObjectName, format_version
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY, TRANSFER_SUFFIX
-from hearthline.protocol.crypto import compute_digest, hash_tagged
+from hearthline.protocol.crypto import Digest, compute_digest, hash_tagged
 from hearthline.protocol.errors import HearthlineError
 
 FILE_SLOT_PREFIX = "file-"
@@ -90,6 +90,14 @@ async def synchronize_file_objects(writer: ArchiveWriter, directory: ObjectDirec
             await writer.store_encrypted_object(name, data)
 
 
+async def read_held_out_parts(writer: ArchiveWriter, digest: Digest) -> AsyncIterator[bytes]:
+    """Yield the parts of the held-out file `digest` that the listed nodes have intact."""
+    prefix = _format_slot_prefix(Path(layout.HELD_OUT_DIRECTORY, digest))
+    for name in map(ObjectName._make, sorted(writer.list_latest_versions().items())):
+        if name.slot.startswith(prefix) and (content := await writer.read_content(name)):
+            yield msgspec.msgpack.decode(content, type=FilePart).content
+
+
 def _compute_new_version(versions: Mapping[str, str]) -> str:
     """Return a version above those of all file objects, even if the clock has been set back."""
     numbers = (int(item) for slot, item in versions.items() if slot.startswith(FILE_SLOT_PREFIX))
@@ -113,11 +121,15 @@ def _list_file_slots(pool_path: Path) -> dict[Path, list[str]]:
     slots = {}
     for pattern in _PATTERNS:
         for path in filter(Path.is_file, sorted(pool_path.glob(pattern))):
-            digest = hash_tagged("archived-file", path.relative_to(pool_path).as_posix())
             offsets = range(0, path.stat().st_size, _PART_SIZE) if _is_held_out(path) else (0,)
-            prefix = _HELD_OUT_SLOT_PREFIX if _is_held_out(path) else FILE_SLOT_PREFIX
-            slots[path] = [f"{prefix}{digest[:32]}-{n:06}" for n in range(len(offsets))]
+            prefix = _format_slot_prefix(path.relative_to(pool_path))
+            slots[path] = [f"{prefix}{n:06}" for n in range(len(offsets))]
     return slots
+
+
+def _format_slot_prefix(relative_path: Path) -> str:
+    prefix = _HELD_OUT_SLOT_PREFIX if _is_held_out(relative_path) else FILE_SLOT_PREFIX
+    return f"{prefix}{hash_tagged('archived-file', relative_path.as_posix())[:32]}-"
 
 
 def _is_held_out(path: Path) -> bool:

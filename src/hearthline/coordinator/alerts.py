@@ -64,6 +64,14 @@ async def list_alerts(coordinator: Coordinator) -> msgspec.Raw:
             errors.append(f"Rounds and commands wait for the log archive: {failure}.")
         elif failure := coordinator.archiver.checkpoint_failure:
             errors.append(f"The log archive grows, because no checkpoint reaches it: {failure}.")
+        needed_digests = (
+            item.held_out_digest for item in machine.pool.data if not item.is_withdrawn
+        )
+        errors += (
+            f"{coordinator.name} lacks held-out file {digest}, and neither a peer nor the archive "
+            "has sent it. Rounds cannot be scored without it: copy it into held-out/."
+            for digest in coordinator.held_out.lost_digests.intersection(needed_digests)
+        )
         if is_model_lost:
             errors.append(
                 "No running storage node has the latest model, so workers cannot start. "

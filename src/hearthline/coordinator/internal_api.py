@@ -19,6 +19,7 @@ from hearthline.coordinator import round_tables
 from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.coordinator.formats import Proposal, RequestIdentity
+from hearthline.coordinator.held_out_store import HELD_OUT_DIGESTS_PATH
 from hearthline.coordinator.pool_api import HeaderQuery, get_header
 from hearthline.coordinator.replication.log import LOG_START, MAX_RECORD_SIZE
 from hearthline.coordinator.tokens import OPERATOR
@@ -229,6 +230,13 @@ async def download_held_out(coordinator: Coordinator, parameters: _FileQuery) ->
     if not path.is_file():
         raise RefusedError(ErrorCode.NOT_FOUND, f"held-out file {parameters.digest} is not here")
     return web.FileResponse(path)
+
+
+@ENDPOINTS.add_endpoint("GET", HELD_OUT_DIGESTS_PATH, set[Digest], needs_verified_replica=False)
+async def list_held_out_digests(coordinator: Coordinator) -> set[Digest]:
+    """List the held-out files that this coordinator has."""
+    segments = coordinator.replica.machine.pool.list_all_segments()
+    return coordinator.held_out.list_intact_digests(segments)
 
 
 @ENDPOINTS.add_endpoint("POST", "/internal/v1/proposals", Accepted, max_size=MAX_RECORD_SIZE)

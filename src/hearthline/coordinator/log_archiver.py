@@ -20,6 +20,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from hearthline.client.failover import REQUEST_ERRORS
+from hearthline.client.log_archive import ArchiveWriter
 from hearthline.client.retries import compute_backoff_s
 from hearthline.client.wire import ARCHIVED_PATH
 from hearthline.coordinator.log_archive_formats import get_progress
@@ -94,6 +95,11 @@ class LogArchiver(ArchiveGates):
             self._required_final_index = replica.last_change_index
             replica.waiters.notify_topic("archiver")
         return self._can_upload() and (self.failure is None or self._can_delegate)
+
+    def create_writer(self) -> ArchiveWriter | None:
+        """Return a client of the archive, if the pool has one."""
+        has_archive = self.is_enabled and self._replica.machine.pool.storage_nodes
+        return self._uploader.create_writer() if has_archive else None
 
     async def wait_for_state(self) -> None:
         """Wait until the archive has the effects of all applied records, or raise `unavailable`."""

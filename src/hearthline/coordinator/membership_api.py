@@ -79,9 +79,31 @@ async def change_coordinators(
 ) -> CoordinatorList:
     """Add or remove a coordinator. A repetition changes nothing."""
     current = await get_coordinators(coordinator)
-    await _append_entry(coordinator, _plan_coordinators(coordinator, current, message), parameters)
+    entry = _plan_coordinators(coordinator, current, message)
+    if entry and message.node is None:
+        await _check_held_out_copies(coordinator, current, message.name)
+    await _append_entry(coordinator, entry, parameters)
     await coordinator.archiver.wait_for_state()
     return await get_coordinators(coordinator)
+
+
+async def _check_held_out_copies(
+    coordinator: Coordinator, current: CoordinatorList, removed_name: str
+) -> None:
+    """Refuse until a majority of the others, or all that answer, have the removed one's files."""
+    store, segments = coordinator.held_out, coordinator.replica.machine.pool.list_all_segments()
+    digests = await store.fetch_peer_digests()
+    digests[coordinator.name] = store.list_intact_digests(segments)
+    removed_digests = digests.pop(removed_name, set())
+    min_count = min((len(current.nodes) - 1) // 2 + 1, len(digests))
+    for digest in sorted(removed_digests):
+        lacking_names = sorted(name for name, items in digests.items() if digest not in items)
+        if len(digests) - len(lacking_names) < min_count:
+            raise RefusedError(
+                ErrorCode.UNAVAILABLE,
+                f"held-out file {digest} is still being copied to {', '.join(lacking_names)}; "
+                f"keep {removed_name} running, and repeat the command",
+            )
 
 
 def _plan_coordinators(

@@ -160,7 +160,9 @@ async def run_background_tasks(
         tasks.create_task(coordinator.archiver.run_repairs())
         tasks.create_task(run_trimming(coordinator.name, log, replica, peers))
         tasks.create_task(
-            coordinator.held_out.run_repairs(lambda: replica.machine.pool.list_all_segments())
+            coordinator.held_out.run_repairs(
+                lambda: replica.machine.pool.list_all_segments(), coordinator.archiver.create_writer
+            )
         )
         tasks.create_task(collector.follow_rounds())
         tasks.create_task(peers.run_streams())

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import secrets
 from collections.abc import Callable, Mapping
 from functools import partial
 
@@ -16,6 +17,7 @@ from hearthline.client.log_archive import (
     LOG_ARCHIVE_PATH,
     ArchiveListing,
     ArchiveRequest,
+    format_target,
 )
 from hearthline.client.retries import compute_backoff_s
 from hearthline.client.wire import LOST_LOG_MESSAGE
@@ -64,6 +66,7 @@ class LogArchiveService:
         self._is_mirror_slow = False
         self._bucket_version: str | None = None  # of its head; None until it has been listed
         self._has_received_state = False
+        self._process_id = secrets.token_hex(16)
         self._notifier = Notifier()
 
     def add_routes(self, application: web.Application) -> None:
@@ -151,6 +154,7 @@ class LogArchiveService:
             self._directory.is_original,
             self._bucket.config if self._bucket else None,
             bucket_version=self._bucket_version or "",
+            process_id=self._process_id,
         )
         return service.encode_response(listing)
 
@@ -192,7 +196,8 @@ class LogArchiveService:
     def is_signed(self, method: str, url: URL, headers: Mapping[str, str]) -> bool:
         """Return whether the holder of the pool's secret has signed a request."""
         name = url.path.removeprefix(LOG_ARCHIVE_PATH).removeprefix("/")
-        body = ArchiveRequest(method, name, url.query.get("body_digest", ""))
+        target = format_target(self._process_id, name)
+        body = ArchiveRequest(method, target, url.query.get("body_digest", ""))
         try:
             signature = msgspec.convert(headers.get(ARCHIVE_SIGNATURE_HEADER), Signature)
             return is_signature_valid("", Signed(body, self._context.genesis.pool_key, signature))
@@ -202,6 +207,7 @@ class LogArchiveService:
     def _check_signature(self, request: web.Request) -> None:
         if not self.is_signed(request.method, request.rel_url, request.headers):
             message = f"the request is not signed with the secret of pool {self._context.pool_id}"
+            message += ", or the node has restarted since" if "name" in request.match_info else ""
             raise RefusedError(ErrorCode.UNAUTHORIZED, message)
 
 
