@@ -26,7 +26,7 @@ from hearthline.client.sessions import create_session
 from hearthline.coordinator.replication.certificates import write_credentials
 from hearthline.local.processes import ProcessGroup
 from hearthline.pool.config import write_config
-from hearthline.pool.log_archive import LOG_ARCHIVE_DIRECTORY, STATE_SLOT
+from hearthline.pool.log_archive import CHECKPOINT_SLOT, LOG_ARCHIVE_DIRECTORY, STATE_SLOT
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import get_public_key
 from hearthline.protocol.parameters import Parameters
@@ -260,7 +260,7 @@ def print_summary(reports):
     samples = {name: rows for report in reports for name, rows in report["samples"].items()}
     sizes = dict(item for report in reports for item in report["archive_sizes"].items())
     for summary in reports[0]["rounds"]:
-        prefixes = (f"round-{summary['header']['round_number']}-", STATE_SLOT)
+        prefixes = (f"round-{summary['header']['round_number']}-", STATE_SLOT, CHECKPOINT_SLOT)
         archive_sizes = {slot: size for slot, size in sizes.items() if slot.startswith(prefixes)}
         result = summarize_round(summary, workers, samples) | {"archive_sizes": archive_sizes}
         print(json.dumps(result), flush=True)

@@ -163,7 +163,8 @@ def _get_header_size(data: bytes) -> int:
 
 def get_log_version(versions: Mapping[str, str]) -> str:
     """Return how far into the log the objects with `versions`, by slot, reach; empty if nowhere."""
-    return max(versions.get(slot, "") for slot in (STATE_SLOT, ADDRESSES_SLOT))
+    version = max(versions.get(slot, "") for slot in (STATE_SLOT, ADDRESSES_SLOT))
+    return version and format_version(*LogVersion.from_text(version)[:-1])  # without `log_id`
 
 
 class ObjectCipher:
