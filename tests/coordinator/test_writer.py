@@ -11,7 +11,7 @@ from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from hearthline.coordinator.changes import read_snapshot
 from hearthline.coordinator.database import Database
-from hearthline.coordinator.formats import Proposal, decode_batch
+from hearthline.coordinator.formats import Proposal, RequestIdentity, decode_batch
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import AppliedProposal, Replica
 from hearthline.coordinator.replication.log import (
@@ -198,7 +198,7 @@ async def test_queued_call_is_proposed_whole(simulation, monkeypatch):
     writer = SimpleNamespace(propose_entries=lambda item: asyncio.create_task(apply_proposal(item)))
     handler = SubmissionHandler(None, SimpleNamespace(machine=machine), None, writer, None)
     calls = [reveals[:2], reveals[2:5], reveals[5:7]]
-    await asyncio.gather(*(handler.append_entries(call, None) for call in calls))
+    await asyncio.gather(*(handler.append_entries(call, RequestIdentity()) for call in calls))
     assert proposals == calls
 
 
