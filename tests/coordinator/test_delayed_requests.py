@@ -53,10 +53,16 @@ async def stop_coordinator(cluster):
     return cluster.pool.get_node_directory("coordinator-0") / DATABASE_FILE_NAME
 
 
-async def restore_coordinator(cluster):
+async def back_up_coordinator(cluster):
     path = await stop_coordinator(cluster)
-    rebase_database(cluster.pool, path, LostHistory(1, keeps_credentials=True))
-    backup_path = path.rename(cluster.pool.path / "backup")
+    backup_path = shutil.copytree(path.parent, cluster.pool.path / "backup") / path.name
+    cluster.processes.restart_node("coordinator-0")
+    return backup_path
+
+
+async def restore_coordinator(cluster, backup_path):
+    path = await stop_coordinator(cluster)
+    rebase_database(cluster.pool, backup_path, LostHistory(0, keeps_credentials=True))
     shutil.rmtree(path.parent)
     path.parent.mkdir()
     backup_path.rename(path)
@@ -119,9 +125,20 @@ async def test_restored_log_refuses_the_requests_and_heartbeats_of_the_former_on
     client, heartbeat = cluster.client, entries.HeartbeatEntry("storage-0", 0)
     path = await format_stamped_path(cluster)
     await client.append_entries([heartbeat])
-    await restore_coordinator(cluster)
+    await restore_coordinator(cluster, await back_up_coordinator(cluster))
     await check_stale(client.send_request(path, list, [entries.SetPaused(False)]))
     await check_stale(client.append_entries([heartbeat]))
     assert client.get_max_pool_time_ms() is None
     (outcome,) = await client.append_entries([heartbeat])
     assert outcome.refusal is None and client.get_max_pool_time_ms() >= outcome.time_ms
+
+
+async def test_status_version_rises_in_a_restore_that_skips_no_round(cluster):
+    client, backup_path = cluster.client, await back_up_coordinator(cluster)
+    await client.append_entries([entries.RetireValidator(key) for key in await client.get_stakes()])
+    for is_paused in (False, True) * 5:
+        await client.append_entries([entries.SetPaused(is_paused)])
+    lost_status = await client.get_status()
+    await restore_coordinator(cluster, backup_path)
+    status = await cluster.create_client("coordinator-0").get_status()
+    assert not status.lost_rounds and status.version > lost_status.version

@@ -34,6 +34,7 @@ from hearthline.pool.log_archive import (
     CHECKPOINT_SLOT,
     FIRST_VERSION,
     STATE_SLOT,
+    STORAGE_VERSIONS_PER_ROUND,
     LogVersion,
     ObjectDirectory,
     ObjectName,
@@ -278,6 +279,10 @@ class LogUploader:
             writer.list_latest_versions(),
             max(self.sealed_index, self.effects.log_index),
         )
+        checkpoint = LogVersion.from_text(versions.get(CHECKPOINT_SLOT, FIRST_VERSION))
+        storage_version = self._replica.tail.start.progress.storage_version
+        if checkpoint.storage_version + STORAGE_VERSIONS_PER_ROUND <= storage_version:
+            return None  # a restore has followed; one by an earlier release keeps `log_id` 0
         segments = list_segments(versions, log_id)
         self._segment_count = len(segments)
         durable_segments = [

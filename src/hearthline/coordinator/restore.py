@@ -33,6 +33,7 @@ from hearthline.protocol.batch_usage import BatchUsage
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds, WithdrawData
 from hearthline.protocol.genesis import DataSegment, StorageNode
+from hearthline.protocol.machine import VERSIONS_PER_ROUND
 from hearthline.protocol.operator_entries import process_operator_entry
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.scoring.measurements import MAX_GRADIENT_BATCH_COUNT
@@ -115,6 +116,8 @@ def rebase_database(pool: PoolDirectory, path: Path, history: LostHistory) -> Po
             if segment.held_out_root in history.withdrawn_roots:
                 process_operator_entry(state, WithdrawData(index))
         machine.apply_batch(Batch(machine.time_ms, [SetPaused(True), skip]))  # opens no round
+        # Without a skipped round, running clients would ignore versions that the lost log reached.
+        state.status_version += (-state.status_version - 1) % VERSIONS_PER_ROUND // 2
         state.batch_usage = usage
         drawn_keys += tuple(history.operator_record.restore_stakes(state))
         state.membership.grants = {}  # a lost entry may have redeemed or revoked one
