@@ -124,10 +124,10 @@ async def test_client_renews_a_request_that_another_has_overtaken(cluster):
 async def test_restored_log_refuses_the_requests_and_heartbeats_of_the_former_one(cluster):
     client, heartbeat = cluster.client, entries.HeartbeatEntry("storage-0", 0)
     path = await format_stamped_path(cluster)
-    await client.append_entries([heartbeat])
+    (former,) = await client.append_entries([heartbeat])
     await restore_coordinator(cluster, await back_up_coordinator(cluster))
     await check_stale(client.send_request(path, list, [entries.SetPaused(False)]))
-    await check_stale(client.append_entries([heartbeat]))
+    await check_stale(client.append_entries([heartbeat], former.log_id))
     assert client.get_max_pool_time_ms() is None
     (outcome,) = await client.append_entries([heartbeat])
     assert outcome.refusal is None and client.get_max_pool_time_ms() >= outcome.time_ms

@@ -344,16 +344,19 @@ class CoordinatorClient(StatusClient):
         await self.send_request("/v1/leave-requests", Accepted, message)
 
     async def append_entries(
-        self, entries: Sequence[StorageEntry | OperatorEntry]
+        self, entries: Sequence[StorageEntry | OperatorEntry], log_id: int | None = None
     ) -> list[Outcome]:
-        """Log `entries` in order and return one outcome for each. Needs a token."""
+        """Log `entries` in order and return one outcome for each. Needs a token.
+
+        `log_id` names the log whose times storage's entries carry; a restored log refuses them.
+        """
         outcomes: list[Outcome] = []
         for start in range(0, len(entries), MAX_ENTRIES_PER_REQUEST):
             page = list(entries[start : start + MAX_ENTRIES_PER_REQUEST])
             if any(isinstance(entry, OperatorEntry) for entry in page):
                 outcomes += await self.send_change(_ENTRIES_PATH, list[Outcome], page)
             else:
-                outcomes += await self._append_storage_entries(page)
+                outcomes += await self._append_storage_entries(page, log_id)
         return outcomes
 
     async def send_change(self, path: str, response_type: type[T], message: object) -> T:
@@ -369,25 +372,20 @@ class CoordinatorClient(StatusClient):
                     raise
 
     async def _append_storage_entries(
-        self, entries: list[StorageEntry | OperatorEntry]
+        self, entries: list[StorageEntry | OperatorEntry], log_id: int | None
     ) -> list[Outcome]:
-        """A heartbeat has times of the log that answered last, so a restored log refuses it."""
-        path, send_ms = _ENTRIES_PATH, get_monotonic_ms()
-        if (is_heartbeat := isinstance(entries[-1], HeartbeatEntry)) and self._log_id is not None:
-            path += f"?log_id={self._log_id}"
-        request = Request(path, msgspec.json.encode(entries), is_urgent=is_heartbeat)
+        path = _ENTRIES_PATH if log_id is None else f"{_ENTRIES_PATH}?log_id={log_id}"
+        is_urgent, send_ms = isinstance(entries[-1], HeartbeatEntry), get_monotonic_ms()
+        request = Request(path, msgspec.json.encode(entries), is_urgent=is_urgent)
         try:
             decoder: msgspec.json.Decoder[list[Outcome]] = create_decoder(list[Outcome])
             outcomes = await self._transport.send_request(request, decoder.decode)
         except RefusedError as error:
             if is_stale_request(error):
-                self._log_id = None
                 self._clock.clear_upper_bound()
             raise
         if (time_ms := outcomes[-1].time_ms) is not None:
             self._clock.observe_timestamp(time_ms, send_ms)
-        if is_heartbeat and self._log_id is None:
-            self._log_id = outcomes[-1].log_id
         return outcomes
 
     async def append_reveal(self, entry: RevealEntry) -> Outcome:

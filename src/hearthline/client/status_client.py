@@ -47,7 +47,6 @@ class StatusClient:
         self.logged_urls: tuple[str, ...] = ()  # of the coordinators, once the log lists them
         self._coordinators_version = 0
         self._clock = PoolTimeEstimate()
-        self._log_id: int | None = None  # of the log that has acknowledged this client's heartbeats
         if pool is not None:
             self._adopt_pool(pool)
 

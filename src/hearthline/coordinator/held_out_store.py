@@ -1,4 +1,4 @@
-"""The private held-out files: disclosed batches, uploads, and repair from peers or the archive."""
+"""The private held-out files: disclosed batches, uploads, and repair from the archive or peers."""
 
 import asyncio
 import logging
@@ -94,13 +94,16 @@ class HeldOutStore:
         get_segments: Callable[[], Sequence[DataSegment]],
         create_writer: Callable[[], ArchiveWriter | None],
     ) -> None:
-        """Fetch missing and corrupt files from peers, or else from the archive, until cancelled."""
+        """Fetch missing and corrupt files until cancelled.
+
+        The archive comes first, because the peers' links carry the log.
+        """
         while True:
             for segment in (segments := get_segments()):
-                if not self.list_intact_digests([segment]):
-                    await self.fetch_file(segment.held_out_digest)
                 if not self.list_intact_digests([segment]) and (writer := create_writer()):
                     await self._fetch_archived_file(segment.held_out_digest, writer)
+                if not self.list_intact_digests([segment]):
+                    await self.fetch_file(segment.held_out_digest)
             digests = {segment.held_out_digest for segment in segments}
             self.lost_digests = digests - self.list_intact_digests(segments)
             await asyncio.sleep(MAINTENANCE_INTERVAL_S)
