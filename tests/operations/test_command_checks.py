@@ -69,7 +69,10 @@ def test_backup_fetches_the_data_that_its_directory_lacks_or_fails(nodes, tmp_pa
     shutil.copytree(pool.path, copy_path, ignore=ignore)
     files = invoke_json("pool", "backup", copy_path, tmp_path / "fetched")["files"]
     assert expected and all(name.endswith(files[name]) for name in expected)
+    nodes.pause_node("coordinator-0")
     shutil.rmtree(pool.held_out_directory)
+    pool.held_out_directory.touch()  # otherwise, the coordinator fetches its files from the archive
+    nodes.resume_node("coordinator-0")
     with pytest.raises(HearthlineError, match="nor a running node has held-out/"):
         invoke_json("pool", "backup", copy_path, tmp_path / "partial")
     assert (tmp_path / "partial" / "backup.json").exists()
