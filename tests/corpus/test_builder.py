@@ -1,3 +1,5 @@
+import itertools
+import tempfile
 from types import SimpleNamespace
 
 import numpy as np
@@ -6,6 +8,8 @@ from msgspec.structs import replace
 
 from hearthline.model.corpus import overlap
 from hearthline.model.corpus.builder import NoNewDocumentsError
+from hearthline.model.corpus.pool_text import PoolText
+from hearthline.model.corpus.spool import PendingDocument, Spool
 from hearthline.pool.held_out import decode_held_out_batch, read_held_out_batch
 from hearthline.pool.segments import (
     mark_segment_withdrawn,
@@ -20,7 +24,9 @@ from tests.support.corpus import (
     build_chat,
     find_markers,
     generate_texts,
+    load_documents,
     load_tokenizer,
+    write_json_lines,
 )
 
 TEXTS, NEW_TEXTS = generate_texts(300), generate_texts(200, seed=1)
@@ -250,6 +256,47 @@ def test_public_answer_under_a_new_prompt_is_not_held_out(tmp_path, copy_count):
     # Two answers are in neither split, since they filled no whole batch.
     with pytest.raises(HearthlineError, match=f"too little data: {2 * copy_count} distinct"):
         add_answers(TEXTS * copy_count, 3)
+
+
+@pytest.mark.parametrize("role", ["text", "prompt", "same input"])
+def test_answer_that_is_public_in_another_role_is_not_held_out(tmp_path, role):
+    store, answers = SegmentStore(tmp_path, sequence_length=512), TEXTS + NEW_TEXTS
+    public = [{"prompt": text, "completion": "yes"} for text in TEXTS]
+    public = public if role == "prompt" else [{"text": text} for text in TEXTS]
+    pairs = zip(generate_texts(len(answers), 2, 40), answers, strict=True)
+    records = [{"messages": build_chat(*pair)} for pair in pairs]
+    if role == "same input":
+        (tmp_path / "more").mkdir()
+        write_json_lines(tmp_path / "more" / "text.jsonl", public)
+        first = second = store.add_records(records, other_paths=[tmp_path / "more"]).segment
+    else:
+        first, second = (store.add_records(items).segment for items in (public, records))
+    markers = find_markers(store.read_held_out(second))
+    assert len(markers) > 10 and not markers & find_markers(store.read_training(first))
+
+
+def test_public_passage_is_removed_from_a_mostly_new_document(store):
+    first = store.add_texts(TEXTS).segment
+    texts = [f"{b} {a}" for a, b in zip(generate_texts(300, 2, 60), TEXTS, strict=True)]
+    markers = find_markers(store.read_held_out(store.add_texts(texts).segment))
+    assert len(markers) > 10 and not markers & find_markers(store.read_training(first))
+
+
+def test_whole_conversations_are_found_in_the_stored_rows(tmp_path):
+    """Records before release 0.5.0 do not say which documents were held out."""
+    store, words = SegmentStore(tmp_path, 256), generate_texts(9, 2, 8)
+    chats = [build_chat(a + b, c) for a, b, c in itertools.product(words, repeat=3)]
+    segment = store.add_records([{"messages": chat} for chat in chats]).segment
+    tokenizer, records = load_tokenizer(), read_segment_records(tmp_path, [])
+    documents = [
+        PendingDocument("", item, 0) for item in load_documents(tmp_path / "data.jsonl")[0]
+    ]
+    with tempfile.TemporaryFile() as file:
+        text = PoolText(tmp_path, tokenizer, (4, 256), records, (), ())
+        is_held_out, is_trained = text.find_stored_conversations(Spool(file, tokenizer, documents))
+    assert is_held_out.sum() == 4 * segment.held_out_batch_count
+    assert is_trained.sum() == segment.training_sequence_count
+    assert not (is_held_out & is_trained).any()
 
 
 def test_new_answers_that_consist_of_public_ngrams_are_added(tmp_path):

@@ -2,11 +2,14 @@
 
 import json
 
+import pyarrow.parquet
 import pytest
 
+from hearthline.model.corpus.loader import read_documents
 from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.model.corpus.sources import list_sources
 from hearthline.protocol.errors import HearthlineError
+from tests.support.corpus import load_documents, load_tokenizer, write_json_lines
 
 
 def write_files(directory, names):
@@ -21,6 +24,7 @@ def write_files(directory, names):
         (["train.jsonl"], ["valid.jsonl", "test.jsonl"]),
         (["data.jsonl"], ["data_Test.jsonl", "eval/0.jsonl"]),
         (["train.jsonl"], ["testset.jsonl", "devset.jsonl", "devtest.jsonl"]),
+        (["data.jsonl"], ["heldout.jsonl", "data_holdout.jsonl", "held-out/0.jsonl"]),
         (["TrainData.txt"], ["TestData.txt", "squadDev.txt"]),
         (["Latest.jsonl", "contest.jsonl", "Testament.jsonl", "DEVICES.jsonl"], []),
         (["wiki.train.raw"], ["wiki.valid.raw", "wiki.test.raw"]),
@@ -65,3 +69,18 @@ def test_directory_with_only_a_test_file_names_it(tmp_path):
     write_files(tmp_path, ["test.jsonl"])
     with pytest.raises(HearthlineError, match=r"test\.jsonl is a file of a test .* name it alone"):
         list_sources([tmp_path], CorpusOptions(), DataReport())
+
+
+@pytest.mark.parametrize("suffix", ["jsonl", "parquet"])
+def test_records_of_a_test_split_are_read_only_for_an_evaluation(tmp_path, suffix):
+    splits = ["train", "test", "Validation", "held_out", "latest"]
+    records, path = [{"text": item, "Split": item} for item in splits], tmp_path / f"data.{suffix}"
+    if suffix == "jsonl":
+        write_json_lines(path, records)
+    else:
+        pyarrow.parquet.write_table(pyarrow.Table.from_pylist(records), path)
+    documents, report = load_documents(path)
+    assert [document.text for document in documents] == ["train", "latest"]
+    assert "Dropped 3: field 'Split' names a test" in "".join(report.list_lines())
+    (source,), chat = list_sources([path], CorpusOptions(), report), load_tokenizer().chat
+    assert len(list(read_documents(source, CorpusOptions(), chat, report, is_private=True))) == 5

@@ -74,7 +74,7 @@ class SegmentStore:
         self.path, self.sequence_length, self.secret = path, sequence_length, secret
         self.tokenizer, self.report = tokenizer, None
 
-    def add_records(self, records, template=CHAT_TEMPLATE, plan=None, **options):
+    def add_records(self, records, template=CHAT_TEMPLATE, plan=None, other_paths=(), **options):
         path = write_json_lines(self.path / "data.jsonl", records)
         options, self.report = CorpusOptions(**options), DataReport()
         builder = SegmentBuilder(
@@ -85,7 +85,9 @@ class SegmentStore:
             self.report,
             records=read_segment_records(self.path, []),
         )
-        built = builder.build_segment(list_sources([path], options, self.report), options)
+        built = builder.build_segment(
+            list_sources([path, *other_paths], options, self.report), options
+        )
         self.sequence_length = built.sequence_length
         return built
 

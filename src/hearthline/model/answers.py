@@ -54,7 +54,9 @@ def read_examples(
     """Return the examples in `sources`, and count the records without one in `report`."""
     tokenizer, examples = CorpusTokenizer(base_directory), []
     for source in sources:
-        for location, document in read_documents(source, options, tokenizer.chat, report):
+        for location, document in read_documents(
+            source, options, tokenizer.chat, report, is_private=True
+        ):
             if document.kind != DocumentKind.CONVERSATION:
                 report.record_omission("no prompt with an answer", location)
                 continue

@@ -235,7 +235,7 @@ class SegmentBuilder:
     ) -> tuple[Mask, Mask, Mask]:
         """Return the documents that expose no held-out text, and two subsets of them.
 
-        The first can be held out. The second has those of the first that are largely public.
+        The first can be held out. The second has those of the first that are partly public.
         """
         comparison = self._pool_text.compare_documents(spool, kept)
         is_exposing, is_public, is_clearly_new, is_repetitive = comparison

@@ -19,6 +19,7 @@ from hearthline.model.corpus.options import CorpusOptions, DataReport, TextUnit
 from hearthline.model.corpus.readers import read_lines, read_records
 from hearthline.model.corpus.records import Conversation, RecordConverter
 from hearthline.model.corpus.sources import Source, explain_read_errors, open_text
+from hearthline.model.corpus.split_names import find_evaluation_field
 from hearthline.protocol.errors import HearthlineError
 
 _MAX_INITIAL_INVALID_COUNT = 10_000  # a large file with the wrong --field is refused early
@@ -33,12 +34,20 @@ _FORMAT_HINTS = {
 
 
 def read_documents(
-    source: Source, options: CorpusOptions, chat: ChatRenderer, report: DataReport
+    source: Source,
+    options: CorpusOptions,
+    chat: ChatRenderer,
+    report: DataReport,
+    *,
+    is_private: bool = False,
 ) -> Iterator[tuple[str, Document]]:
-    """Yield the documents of `source` that are not blank, each after its location."""
+    """Yield the documents of `source` that are not blank, each after its location.
+
+    Records of a test split are left out, unless the caller `is_private` and publishes nothing.
+    """
     with explain_read_errors(source.path):
         if source.format != "text":
-            yield from _convert_records(source, options, chat, report)
+            yield from _convert_records(source, options, chat, report, is_private)
             return
         for document in _split_text(source.path, options.text_unit):
             if "\0" in document.text:
@@ -68,13 +77,20 @@ def _split_text(path: Path, text_unit: TextUnit | None) -> Iterator[Document]:
 
 
 def _convert_records(
-    source: Source, options: CorpusOptions, chat: ChatRenderer, report: DataReport
+    source: Source, options: CorpusOptions, chat: ChatRenderer, report: DataReport, is_private: bool
 ) -> Iterator[tuple[str, Document]]:
     """Skip invalid records, but refuse a file with mostly those: it was probably misread."""
     converter = RecordConverter(options)
-    record_count, invalid_count, first_problem = 0, 0, ""
+    record_count, split_count, invalid_count, first_problem = 0, 0, 0, ""
     for position, record in read_records(source, converter.is_column_needed):
         location = f"{source.path}, {position}"
+        if not is_private and (name := find_evaluation_field(record)):
+            reason = (
+                f"field {name!r} names a test or validation split; to publish it, rename that field"
+            )
+            report.record_omission(reason, location)
+            split_count += 1
+            continue
         record_count += 1
         try:
             documents = _convert_record(converter, record, chat)
@@ -103,7 +119,7 @@ def _convert_records(
         raise HearthlineError(
             f"{first_problem} ({invalid_count:,} of {record_count:,} records are unusable)"
         )
-    if not record_count:
+    if not record_count + split_count:
         report.record_omission("file without records", str(source.path))
     if converter.has_ignored_label and _LABEL_NOTE not in report.notes:
         report.notes.append(_LABEL_NOTE)

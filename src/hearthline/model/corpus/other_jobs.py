@@ -163,6 +163,10 @@ class OtherJobs:
                 is_own = _find_fingerprints(spool, record.held_out_fingerprints)
                 is_trained |= _find_fingerprints(spool, record.fingerprints) & ~is_own
                 is_held_out |= is_own
+        if old_records := [item for item in active if item.held_out_fingerprints is None]:
+            is_own, is_stored = build_text(old_records).find_stored_conversations(spool)
+            is_trained |= is_stored
+            is_held_out |= is_own
 
         # To its successor, a job is a set of withdrawn segments with a public evaluation set.
         counts = self._count_batches(records, is_shared=bool(is_held_out.any()))

@@ -79,7 +79,7 @@ class OverlapFinder:
 
     def __init__(self, spool: Spool, tokenizer: CorpusTokenizer) -> None:
         self._spool, self._end_token = spool, tokenizer.end_token
-        self._prefix_length = len(tokenizer.prefix)
+        self._prefix_length, self._padding_token = len(tokenizer.prefix), tokenizer.padding_token
         has_characters = tokenizer.embedding_count <= _MAX_CHARACTER_VOCABULARY_SIZE
         self._ngram_length = _CHARACTER_NGRAM_LENGTH if has_characters else _NGRAM_LENGTH
 
@@ -145,11 +145,7 @@ class OverlapFinder:
         counts = np.diff(starts, append=len(documents))
         is_distinctive = counts.repeat(counts) <= limits[documents]
 
-        def sample_block(block: Block) -> Hashes:
-            hashes = self._hash_ngrams(block)
-            return hashes[_sample_hashes(hashes, stride)]
-
-        public_counts = _count_found(index, public, sample_block)
+        public_counts = _count_found(index, public, partial(self._sample_ngrams, stride))
         is_public = (public_counts > 0).repeat(counts)
         if counts_rare_passages is not None:
             is_rare = (public_counts <= MAX_COPY_COUNT).repeat(counts)
@@ -162,6 +158,43 @@ class OverlapFinder:
             return shares
 
         return compute_shares(is_distinctive), compute_shares(np.ones_like(is_public))
+
+    def measure_answer_shares(
+        self, mask: Mask, public: Iterator[Block], max_count: int
+    ) -> NDArray[np.float64]:
+        """Return the share of each conversation's scored n-grams that `public` has.
+
+        Those that `mask` has over `max_count` times, or `public` over `MAX_COPY_COUNT` times, are
+        parts of a format and do not count.
+        """
+        stride = max(1, math.ceil(2 * self._spool.count_tokens(mask) / _MAX_INDEX_SIZE))
+        hash_parts, owner_parts = [np.empty(0, np.uint64)], [np.empty(0, np.int32)]
+        for block in self._spool.read_blocks(mask):
+            hashes, positions, owners = self._list_ngrams(block, stride)
+            totals = np.append(0, split_tokens(block.tokens)[1].cumsum())
+            scored_counts = totals[positions + self._ngram_length] - totals[positions]
+            hash_parts.append(hashes[is_scored := scored_counts == self._ngram_length])
+            owner_parts.append(owners[is_scored].astype(np.int32))
+        index, documents, starts = _sort_hashes(hash_parts, owner_parts)
+        if not len(documents):
+            return np.zeros(len(mask))
+        counts = np.diff(starts, append=len(documents))
+        public_counts = _count_found(index, public, partial(self._sample_ngrams, stride))
+        is_counted = ((counts <= max_count) & (public_counts <= MAX_COPY_COUNT)).repeat(counts)
+        is_public = is_counted & (public_counts > 0).repeat(counts)
+        found_counts = np.bincount(documents[is_public], minlength=len(mask))
+        return found_counts / np.bincount(documents[is_counted], minlength=len(mask)).clip(1)
+
+    def find_stored_conversations(self, mask: Mask, rows: Iterator[Block]) -> Mask:
+        """Return which conversations in `mask` are one of the padded `rows`."""
+        hashes, is_stored = np.zeros(len(mask), np.uint64), np.zeros_like(mask)
+        for block in self._spool.read_blocks(mask):
+            hashes[block.indexes] = self._hash_documents(block)
+        if mask.any():
+            index = _Index(np.unique(hashes[mask]))
+            is_found = _count_found(index, rows, self._hash_documents) > 0
+            is_stored = mask & np.isin(hashes, index.hashes[is_found])
+        return is_stored
 
     def remove_public_passages(
         self, mask: Mask, public: Iterator[Block], file: IO[bytes]
@@ -283,6 +316,21 @@ class OverlapFinder:
             hashes = hashes[:-width] * np.uint64(pow(_MULTIPLIER, width, 2**64)) + hashes[width:]
             width *= 2
         return hashes
+
+    def _sample_ngrams(self, stride: int, block: Block) -> Hashes:
+        hashes = self._hash_ngrams(block)
+        return hashes[_sample_hashes(hashes, stride)]
+
+    def _hash_documents(self, block: Block) -> Hashes:
+        """Return a hash of each whole document or row, to which padding adds nothing."""
+        tokens, starts = block.tokens | UNSCORED_FLAG, block.lengths.cumsum() - block.lengths
+        offsets = np.arange(len(tokens)) - starts.repeat(block.lengths)
+        hashes = (offsets << 32 | tokens).astype(np.uint64)
+        for _ in range(2):
+            hashes *= np.uint64(_MULTIPLIER)
+            hashes ^= hashes >> np.uint64(29)
+        hashes[tokens == self._padding_token | UNSCORED_FLAG] = 0
+        return np.add.reduceat(hashes, starts)
 
     def _list_ngrams(
         self, block: Block, stride: int = 1

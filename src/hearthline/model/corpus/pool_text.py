@@ -22,12 +22,12 @@ from hearthline.pool.segments import SegmentRecord, has_segment_files
 from hearthline.pool.training_set import read_training_blocks
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment
-from hearthline.protocol.tokens import Tokens
+from hearthline.protocol.tokens import UNSCORED_FLAG, Tokens
 
 # Limits on the share of a document's distinctive n-grams that training text has too.
 _NEW_SHARE = 0.2
 _PUBLIC_SHARE = 0.75
-_REPETITIVE_SHARE = 0.5  # of all n-grams, including boilerplate
+_PUBLIC_ANSWER_SHARE = 0.5  # the n-grams at an answer's ends differ from those of plain text
 
 
 class Comparison(NamedTuple):
@@ -36,7 +36,7 @@ class Comparison(NamedTuple):
     is_exposing: Mask  # it would publish held-out text
     is_public: Mask
     is_clearly_new: Mask
-    is_repetitive: Mask  # plain text of which much is a public page or template
+    is_repetitive: Mask  # plain text that may have a public passage
 
 
 def _compute_copy_limit(mask: Mask) -> int:
@@ -75,6 +75,15 @@ class PoolText:
         finder = OverlapFinder(spool, self._tokenizer)
         return self._find_repeating_documents(finder, mask, self._read_held_out)
 
+    def find_stored_conversations(self, spool: Spool) -> tuple[Mask, Mask]:
+        """Return the conversations that are held-out rows, and those that are training rows."""
+        finder = OverlapFinder(spool, self._tokenizer)
+        training_rows = map(_convert_rows, self._read_training_rows())
+        return (
+            finder.find_stored_conversations(~spool.is_text, self._read_held_out()),
+            finder.find_stored_conversations(~spool.is_text, training_rows),
+        )
+
     def compare_documents(self, spool: Spool, mask: Mask) -> Comparison:
         """Compare the documents in `mask` with the held-out text and the training text."""
         finder = OverlapFinder(spool, self._tokenizer)
@@ -91,15 +100,16 @@ class PoolText:
                 is_lost = not has_segment_files(self._pool_path, record.segment)
                 is_public |= is_repeated & (np.isnan(shares) | is_lost)
         is_clearly_new = (shares < _NEW_SHARE) & (total_shares < _PUBLIC_SHARE)
-        return Comparison(is_exposing, is_public, is_clearly_new, total_shares >= _REPETITIVE_SHARE)
+        return Comparison(is_exposing, is_public, is_clearly_new, total_shares > 0)
 
     def select_private_documents(self, spool: Spool, kept: Mask, is_public: Mask) -> Mask:
         """Return the documents in `kept` without public text, public answers or disclosed text."""
         finder, conversations = OverlapFinder(spool, self._tokenizer), kept & ~spool.is_text
         is_private = kept & ~is_public
-        is_private &= ~finder.find_public_answers(
-            conversations, self._read_public(), _compute_copy_limit(conversations)
-        )
+        limit = _compute_copy_limit(conversations)
+        is_private &= ~finder.find_public_answers(conversations, self._read_public(), limit)
+        shares = finder.measure_answer_shares(conversations, self._read_unanswered(), limit)
+        is_private &= shares < _PUBLIC_ANSWER_SHARE
         for record in self._records:
             if record.segment.is_withdrawn:
                 is_private &= ~self._find_disclosed_documents(spool, finder, is_private, record)
@@ -143,14 +153,24 @@ class PoolText:
         return self._find_repeating_documents(finder, mask, read_batches)
 
     def _read_public(self) -> Iterator[Block]:
+        for rows in self._read_training_rows():
+            yield _convert_rows(join_rows(rows, self._tokenizer.prefix)[None])
+
+    def _read_unanswered(self) -> Iterator[Block]:
+        """Yield the public plain text and prompts. Answers are compared whole."""
+        prefix, padding_token = self._tokenizer.prefix, self._tokenizer.padding_token
+        for rows in self._read_training_rows():
+            is_answer = (rows < UNSCORED_FLAG) & (rows[:, len(prefix), None] >= UNSCORED_FLAG)
+            yield _convert_rows(join_rows(np.where(is_answer, padding_token, rows), prefix)[None])
+
+    def _read_training_rows(self) -> Iterator[Tokens]:
         directory, length = self._pool_path / PUBLIC_DIRECTORY, self._batch_shape[1]
         for record in self._records:
             path = directory / record.segment.training.digest
             if record.segment.is_withdrawn and not path.exists():
                 continue
             row_count = math.ceil(BLOCK_TOKEN_COUNT / length)
-            for rows in read_training_blocks(directory, record.segment, length, row_count):
-                yield _convert_rows(join_rows(rows, self._tokenizer.prefix)[None])
+            yield from read_training_blocks(directory, record.segment, length, row_count)
 
     def _read_held_out(self) -> Iterator[Block]:
         yield from map(_convert_rows, self._evaluation_batches)

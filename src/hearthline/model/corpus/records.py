@@ -9,6 +9,7 @@ from typing import Any, NamedTuple
 
 from hearthline.model.corpus.documents import AmbiguousRow, InvalidRecordError, RejectedAnswerError
 from hearthline.model.corpus.options import CorpusOptions
+from hearthline.model.corpus.split_names import SPLIT_FIELDS
 from hearthline.protocol.errors import HearthlineError
 
 Message = dict[str, Any]
@@ -110,7 +111,12 @@ class RecordConverter:
         fields = (*DETECTED_FIELDS, *_TASK_FIELDS)
         if self._layout and not self._is_detected:
             fields = self._layout.fields
-        needed_names = (*map(_normalize_name, fields), *_CONTEXT_FIELDS, *_LABEL_FIELDS)
+        needed_names = (
+            *map(_normalize_name, fields),
+            *_CONTEXT_FIELDS,
+            *_LABEL_FIELDS,
+            *SPLIT_FIELDS,
+        )
         return _normalize_name(name) in needed_names
 
     def convert_record(self, record: Any) -> str | Conversation:

@@ -23,6 +23,7 @@ from huggingface_hub import DatasetCard
 from hearthline.model.corpus.decompression import open_streams
 from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.model.corpus.records import DETECTED_FIELDS
+from hearthline.model.corpus.split_names import EVALUATION_SPLIT_PATTERN, TRAINING_SPLIT_PATTERN
 from hearthline.model.library_errors import explain_library_errors, summarize_error
 from hearthline.protocol.errors import HearthlineError
 
@@ -52,11 +53,6 @@ _METADATA_PATTERN = re.compile(
 )
 _CACHE_FILE_PATTERN = re.compile(r"cache-[0-9a-f]{16}.*\.arrow")  # results of `Dataset.map`
 _POINTER_PATTERN = re.compile(rb"version https://git-lfs\.github\.com/spec/|/annex/objects/")
-_WORD_BOUNDARY = r"(?:(?<![A-Za-z])|(?![A-Za-z])|(?<=[a-z])(?=[A-Z]))"  # also in camel case
-_EVALUATION_SPLIT_PATTERN, _TRAINING_SPLIT_PATTERN = (
-    re.compile(rf"{_WORD_BOUNDARY}(?i:({names})(set|data)?){_WORD_BOUNDARY}")
-    for names in ("(dev)?test(ing)?|val(id(ation)?)?|dev|eval(uation)?", "train(ing)?")
-)
 _SPLIT_REASON = "file of a test or validation split; to publish it, name it alone or rename it"
 _CARD_PATTERN = re.compile(r"---[ \t]*\n((?!---)[^:\n]*\n)*[^:\n]*:")  # a key before the next ---
 _CARD_KEY_PATTERN = re.compile(
@@ -248,7 +244,7 @@ def _list_directory(directory: Path, options: CorpusOptions, report: DataReport)
         # Among prose and source code, "test" is an ordinary word.
         if has_records or get_suffix(path) == ".txt":
             names = (part.partition(".")[0] for part in relative_path.parts)
-            has_split_name |= any(map(_EVALUATION_SPLIT_PATTERN.fullmatch, names))
+            has_split_name |= any(map(EVALUATION_SPLIT_PATTERN.fullmatch, names))
         if (has_records or absolute_path.parent in roots) and _METADATA_PATTERN.fullmatch(
             path.name
         ):
@@ -273,7 +269,7 @@ def _is_data_set_root(directory: Path, top: Path, has_records: bool) -> bool:
     """
     is_inside = directory.is_relative_to(top)
     if not is_inside and any(
-        map(_EVALUATION_SPLIT_PATTERN.fullmatch, top.relative_to(directory).parts)
+        map(EVALUATION_SPLIT_PATTERN.fullmatch, top.relative_to(directory).parts)
     ):
         return False
     if not has_records:  # documentation has YAML metadata too
@@ -283,15 +279,15 @@ def _is_data_set_root(directory: Path, top: Path, has_records: bool) -> bool:
 
 
 def _is_training_split(path: Path) -> bool:
-    return bool(_TRAINING_SPLIT_PATTERN.search(path.as_posix())) and not _count_split_names(path)
+    return bool(TRAINING_SPLIT_PATTERN.search(path.as_posix())) and not _count_split_names(path)
 
 
 def _is_evaluation_name(name: str) -> bool:
-    return _EVALUATION_SPLIT_PATTERN.search(name) is not None
+    return EVALUATION_SPLIT_PATTERN.search(name) is not None
 
 
 def _count_split_names(path: Path) -> int:
-    return len(_EVALUATION_SPLIT_PATTERN.findall(path.as_posix()))
+    return len(EVALUATION_SPLIT_PATTERN.findall(path.as_posix()))
 
 
 def _read_card(directory: Path) -> str:
@@ -318,7 +314,7 @@ def _list_splits(directory: Path) -> Iterator[tuple[Path, bool]]:
             files = config.get("data_files") or "**"
             has_splits = isinstance(files, dict) or isinstance(files[0], dict)
             for split, patterns in sanitize_patterns(files).items():
-                is_evaluation = bool(_EVALUATION_SPLIT_PATTERN.search(split))
+                is_evaluation = bool(EVALUATION_SPLIT_PATTERN.search(split))
                 for pattern in map(root.joinpath, patterns):
                     max_count = _count_split_names(pattern.parent) if split == "train" else -1
                     for name in glob.glob(str(pattern), root_dir=directory, recursive=True):

@@ -75,6 +75,11 @@ class Splitter:
         self._keys = self._finder.share_keys_by_answer(
             usable & ~spool.is_text, spool.fingerprints, MAX_COPY_COUNT
         ) >> np.uint64(1)
+        if (texts := usable & spool.is_text).any():  # these may publish an answer
+            shares = self._finder.measure_answer_shares(
+                usable & ~texts, spool.read_blocks(texts), MAX_COPY_COUNT
+            )
+            self.defer_documents(shares >= _NEAR_DUPLICATE_SHARE)
 
     def defer_documents(self, mask: Mask) -> None:
         """Hold out the documents in `mask` only after all others."""
