@@ -1,16 +1,18 @@
 """Data that was added after the backup, in a pool that is restored, mostly without its archive."""
 
 import shutil
+from unittest.mock import Mock
 
 import pytest
 from msgspec.structs import replace
 
 from hearthline.model.standard_library import list_pool_files
+from hearthline.operations import add_data
 from hearthline.pool.held_out import read_held_out_tokens
 from hearthline.pool.segments import read_segment_records, write_segment_record
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.support.corpus import generate_texts, write_json_lines
-from tests.support.operations import destroy_log_archive, invoke_json, wait_for_storage
+from tests.support.operations import call_pool, destroy_log_archive, invoke_json, wait_for_storage
 
 FILES = list_pool_files()
 
@@ -92,6 +94,27 @@ def test_cancelled_addition_is_not_published_with_other_files(nodes):
     assert segment["training"]["digest"] != cancelled.training.digest
     segments = invoke_json("pool", "list-data", path)
     assert [item["is_withdrawn"] for item in segments] == [False, True, False]
+
+
+def test_cancelled_addition_is_deleted_from_storage(nodes, monkeypatch):
+    pool = nodes.pool
+    with monkeypatch.context() as patch, pytest.raises(HearthlineError, match="interrupted"):
+        patch.setattr(add_data, "AddData", Mock(side_effect=HearthlineError("interrupted")))
+        invoke_json("pool", "add-data", pool.path, *FILES[15:100])
+    blob = read_segment_records(pool.path, ())[-1].segment.training
+    assert call_pool(pool, lambda connection: connection.storage.fetch_blob(blob))
+    nodes.kill_node("storage-0")
+    with pytest.raises(HearthlineError, match="storage-0 may still have its text"):
+        invoke_json("pool", "withdraw-data", pool.path, 1)
+    nodes.restart_node("storage-0")
+    wait_for_storage(pool)
+    invoke_json("pool", "withdraw-data", pool.path, 1)
+    assert not list(pool.path.rglob(blob.digest))
+    with pytest.raises(RefusedError, match="not_found"):
+        call_pool(pool, lambda connection: connection.storage.fetch_blob(blob))
+    path = f"/internal/v1/files/{pool.genesis.data.training.digest}"
+    with pytest.raises(RefusedError, match="a logged segment has"):
+        call_pool(pool, lambda item: item.storage.send_request("storage-0", "DELETE", path, bool))
 
 
 def test_restore_publishes_an_interrupted_addition_only_with_its_files(nodes, tmp_path):

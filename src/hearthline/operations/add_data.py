@@ -6,9 +6,11 @@ from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
+import aiohttp
 import msgspec
 from msgspec.structs import replace
 
+from hearthline.client.failover import REQUEST_ERRORS, describe_error
 from hearthline.model.corpus.options import CorpusOptions, DataReport
 from hearthline.operations.administration import Forecast, fetch_forecast
 from hearthline.operations.connection import PoolClients, archive_directory
@@ -32,8 +34,11 @@ from hearthline.pool.segments import (
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.entries import AddData, WithdrawData
 from hearthline.protocol.errors import HearthlineError, RefusedError
-from hearthline.protocol.genesis import DataSegment, Job, RowTree
+from hearthline.protocol.genesis import BlobRef, DataSegment, Job, RowTree
 from hearthline.protocol.records import JobProgress, Phase
+from hearthline.timing import BULK_TIMEOUT_S
+
+_DELETION_TIMEOUT = aiohttp.ClientTimeout(total=BULK_TIMEOUT_S)
 
 
 class DataAddition(msgspec.Struct, frozen=True):
@@ -157,11 +162,11 @@ async def withdraw_data(
 ) -> Forecast:
     """Stop drawing shards and batches from a segment. Its training file stays public.
 
-    A segment that is built but not in the log is discarded, so that `add-data` never publishes it.
+    A segment that is built but not in the log is discarded instead, with its uploaded files.
     """
     async with lock_file(pool.path / DATA_LOCK_FILE):
         latest = (await connection.coordinator.list_job_progress())[-1]
-        logged = latest.data
+        mark_segments_logged(pool.path, logged := latest.data)
         segments = list_numbered_segments(pool.path, logged)
         if 0 <= segment_index < len(segments):
             segment = segments[segment_index]
@@ -190,8 +195,35 @@ async def withdraw_data(
             mark_segment_withdrawn(pool.path, segment, *counts)
         elif record and not record.segment.is_withdrawn:
             mark_segment_withdrawn(pool.path, segment)
+        if record and record.is_cancelled:
+            await _delete_public_files(connection, pool, segment)
         await archive_directory(connection, pool, get_record_path(pool.path, segment))
     return await fetch_forecast(connection)
+
+
+async def _delete_public_files(
+    connection: PoolClients, pool: PoolDirectory, segment: DataSegment
+) -> None:
+    """Delete what a cancelled addition has uploaded, unless another segment has the same file."""
+    blobs, storage = set(segment.public_blobs), connection.storage
+    for other in read_segment_records(pool.path, ()):
+        if not other.is_cancelled:
+            blobs -= set(other.segment.public_blobs)
+
+    async def delete_copy(name: str, blob: BlobRef) -> bool:
+        try:
+            path = f"/internal/v1/files/{blob.digest}"
+            return await storage.send_request(name, "DELETE", path, bool, timeout=_DELETION_TIMEOUT)
+        except REQUEST_ERRORS as error:
+            raise HearthlineError(
+                f"the addition is cancelled, but {name} may still have its text "
+                f"({describe_error(error)}); repeat this command once that node is up"
+            ) from error
+
+    for blob in blobs:
+        (pool.public_directory / blob.digest).unlink(missing_ok=True)
+        while any([await delete_copy(name, blob) for name in storage.urls]):
+            pass  # a repair may have copied it to a node that had already deleted it
 
 
 async def _fetch_withdrawal_start(connection: PoolClients, logged_index: int) -> WithdrawalStart:

@@ -45,6 +45,11 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     shared_roots: tuple[Digest, ...] = ()  # of other jobs' segments whose held-out text it may have
 
     @property
+    def is_cancelled(self) -> bool:
+        """Whether the segment was withdrawn before any log had it, so none of its text is public."""
+        return self.publication == "pending" and self.segment.is_withdrawn
+
+    @property
     def excludes_documents(self) -> bool:
         """Whether `add-data` skips the segment's documents as duplicates."""
         return self.is_withdrawal_lost or not self.segment.is_withdrawn
@@ -118,11 +123,13 @@ def mark_lost_withdrawals(pool_path: Path, backup_path: Path | None) -> None:
     """
     shared_roots = _list_shared_roots(records := read_segment_records(pool_path, ()))
     for record in records:
-        if record.segment.held_out_root in shared_roots:
-            record = replace(record, segment=replace(record.segment, is_withdrawn=True))
+        if record.is_cancelled:
+            continue
         if record.publication == "pending":
             record = replace(record, publication="unknown")
             write_segment_record(pool_path, record)
+        if record.segment.held_out_root in shared_roots:
+            record = replace(record, segment=replace(record.segment, is_withdrawn=True))
         if record.segment.is_withdrawn:
             saved = find_segment_record(backup_path, record.segment) if backup_path else None
             is_lost = record.is_withdrawal_lost or not saved or saved.excludes_documents
@@ -145,8 +152,11 @@ def adopt_logged_segments(
         record = replace(record, withdrawal_start=None)
         if segment := logged_segments.get(record.segment.held_out_digest):
             record = replace(record, segment=segment, publication="complete")
+        elif record.is_cancelled:
+            continue
         elif used_counts.get(root := record.segment.held_out_root) and root in shared_roots:
-            record = replace(record, segment=replace(record.segment, is_withdrawn=True))
+            segment = replace(record.segment, is_withdrawn=True)
+            record = replace(record, segment=segment, publication="unknown")
         elif record.publication == "pending" and used_counts.get(root):
             record = replace(record, publication="unknown")
         elif record.publication == "pending" and not has_segment_files(pool_path, record.segment):

@@ -95,6 +95,11 @@ class Archiver:
             task.add_done_callback(lambda _: self._downloads.pop(digest))
         await asyncio.shield(self._downloads[digest])
 
+    async def delete_permanent_blob(self, digest: Digest) -> None:
+        """Delete the bucket's copy of the permanent blob `digest`."""
+        self._permanent_digests.discard(digest)
+        await self._bucket.delete_permanent_object(digest)
+
     async def _download_blob(self, digest: Digest) -> None:
         store = self._context.store
         with self._search_limit.acquire_slot():

@@ -142,6 +142,11 @@ class Bucket:
             async for page in obstore.list(self._store, prefix, chunk_size=_CONCURRENT_DELETIONS):
                 await asyncio.gather(*(delete_update(item["path"]) for item in page))
 
+    async def delete_permanent_object(self, digest: Digest) -> None:
+        """Delete the permanent blob `digest`, with all its versions."""
+        with convert_errors():
+            await self._delete_object(_build_key(digest, 0))
+
     async def _delete_object(self, key: str) -> None:
         """Delete `key` with all its versions, which a plain deletion would only hide."""
         with contextlib.suppress(FileNotFoundError):

@@ -35,6 +35,7 @@ from hearthline.service.relay import LongPollQuery
 from hearthline.storage import timing
 from hearthline.storage.batch_reads import send_blobs
 from hearthline.storage.components import NodeComponents
+from hearthline.storage.discards import discard_file
 from hearthline.storage.disk_probes import DISK_PROBE_PATH
 from hearthline.storage.home import HomeService
 from hearthline.storage.limits import ConcurrencyLimit, convert_token_refusal, wait_for_coordinator
@@ -116,6 +117,7 @@ class StorageServer:
                 web.post("/v1/blobs/{digest}/items", self._get_items),
                 web.post("/v1/blobs/{digest}/scrub", self._scrub_blob),
                 web.put("/internal/v1/files/{digest}", self._put_public_file),
+                web.delete("/internal/v1/files/{digest}", self._delete_public_file),
                 web.put("/internal/v1/replicas/{digest}", self._put_replica),
                 web.put(REVEAL_COPIES_PATH, self._put_reveal_copies),
                 web.post("/internal/v1/replicas/{digest}", self._retain_replica),
@@ -298,6 +300,13 @@ class StorageServer:
         blob = BlobRef(digest, request.content_length or 0)
         await self._node.replicator.receive_blob(request, blob, PERMANENT)
         return await self._replicate_blob(blob, PERMANENT)
+
+    async def _delete_public_file(self, request: web.Request) -> web.Response:
+        self._require_peer(request)
+        digest = service.read_parameters(request, _BlobQuery).digest
+        return service.encode_response(
+            await discard_file(self._context, self._node.archiver, digest)
+        )
 
     async def _replicate_blob(self, blob: BlobRef, location: Location) -> web.Response:
         try:

@@ -91,7 +91,7 @@ async def find_recorded_blob(
         reveal = await coordinator.get_logged_reveal(round_number, worker)
         blobs += [BlobRef(reveal.digest, reveal.size)] if reveal else []
     else:
-        blobs += await _list_public_blobs(context)
+        blobs += await list_public_blobs(context)
     if worker is None and round_number:
         opening = await coordinator.get_opening(round_number)
         blobs += [opening.model, opening.velocity]
@@ -135,7 +135,8 @@ class Handover:
         return await run_concurrently(upload_blob, blobs, _CONCURRENT_UPLOADS)
 
 
-async def _list_public_blobs(context: NodeContext) -> list[BlobRef]:
+async def list_public_blobs(context: NodeContext) -> list[BlobRef]:
+    """Return the public files of all jobs and their logged segments."""
     blobs: list[BlobRef] = []
     for progress in await context.coordinator.list_job_progress():
         blobs += (await context.coordinator.get_job(progress.number)).model_blobs
@@ -153,7 +154,7 @@ async def _list_references(
         for header in await coordinator.get_headers(1, context.status.final_round_number):
             for blob in filter(None, (header.model, header.velocity)):
                 references[blob.digest] = (header.round_number, None)
-        references |= {blob.digest: (0, None) for blob in await _list_public_blobs(context)}
+        references |= {blob.digest: (0, None) for blob in await list_public_blobs(context)}
     elif any(header.round_number == number for header in await coordinator.get_headers(number, 1)):
         for update in (await coordinator.get_record(number)).body.updates:
             if update.reveal is not None:

@@ -339,14 +339,21 @@ class BlobStore:
                 self._verifications[digest] = asyncio.create_task(verify_files())
             await asyncio.shield(self._verifications[digest])
 
-    async def remove_blob(self, digest: Digest, location: Location) -> None:
-        """Delete `digest`, unless it has meanwhile moved from `location` to a later one."""
+    async def remove_blob(self, digest: Digest, location: Location) -> bool:
+        """Delete `digest` and return True, unless it is absent or has left `location`."""
         async with self._get_lock(digest):
             if (file := self._files.get(digest)) and file.location == location:
                 self._unindex_file(file)
                 for path in map(self._get_directory, (*file.earlier_locations, location)):
                     unlink = functools.partial((path / digest).unlink, missing_ok=True)
                     await self.disk.run_operation(unlink)
+                return True
+        return False
+
+    def forget_public_file(self, digest: Digest) -> None:
+        """Drop a deleted file of the public directory, which then does not count as lost."""
+        if file := self._public_files.pop(digest, None):
+            self._set_state(file, FileState.MISSING)
 
     async def remove_location(self, location: Location) -> None:
         """Delete all blobs of `location`."""

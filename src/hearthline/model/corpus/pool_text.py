@@ -95,7 +95,7 @@ class PoolText:
         total_shares[~spool.is_text] = 0  # conversations share templates and system prompts
         is_public = shares >= _PUBLIC_SHARE
         for record in self._records:
-            if record.segment.is_withdrawn:
+            if record.segment.is_withdrawn and not record.is_cancelled:
                 is_repeated = np.isin(spool.fingerprints, np.frombuffer(record.fingerprints, "<u8"))
                 is_lost = not has_segment_files(self._pool_path, record.segment)
                 is_public |= is_repeated & (np.isnan(shares) | is_lost)
