@@ -129,6 +129,8 @@ def test_pool_without_held_out_data_needs_new_data_or_reuse(nodes, model_path, t
     )
     (first, _), (second, _) = list_jobs(pool)
     assert read_markers(pool, second, second.data)[0] == read_markers(pool, first, first.data)[0]
+    invoke_json("pool", "set", pool.path, "reuse_held_out=false")
+    assert "no unused held-out batch" in get_status(pool).stop_reason
 
 
 def test_interrupted_command_is_completed_and_starts_one_job(

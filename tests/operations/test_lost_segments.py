@@ -170,7 +170,8 @@ def test_lost_additions_that_are_combined_reuse_no_disclosed_text(
         add_batches(*paths[::step])
     assert set(pool.public_directory.iterdir()) == public_paths
     assert invoke_json("pool", "list-data", pool.path) == segments
-    # Despite a false statement, an archived record recognizes text, and the same order is skipped.
-    new_paths = paths[::step] if has_archive or step == 1 else paths[1:]
-    batches = add_batches(*new_paths, "--never-added")[result["future_skip_count"] :]
+    # Despite a false statement, an archived record recognizes text.
+    batches = add_batches(*(paths[::step] if has_archive else paths[1:]), "--never-added")
+    counts = call_pool(pool, lambda connection: connection.coordinator.count_unused_batches())
+    assert result["future_skip_count"] and counts[-1] == len(batches)
     assert batches and not disclosed_rows & set().union(*batches)

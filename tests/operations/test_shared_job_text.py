@@ -1,17 +1,24 @@
 """Text that two jobs share is never held out once it is public, also after a restore."""
 
 import pytest
+from msgspec.structs import replace
 
+from devtools.simulation import world
+from hearthline.coordinator.restore import HeldOutPolicy, LostHistory, compute_batch_usage
 from hearthline.operations import add_data as add_data_module
 from hearthline.operations import start_job as start_job_module
 from hearthline.pool.segments import (
     SegmentRecord,
     adopt_logged_segments,
+    detect_lost_records,
     find_segment_record,
     write_segment_record,
 )
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, DataSegment
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.pool_state import build_initial_state
+from hearthline.protocol.scoring.measurements import ScoringConfig
 from tests.operations.test_jobs import list_jobs, model_path, nodes, start_job, use_batches
 from tests.support.corpus import generate_texts, write_json_lines
 from tests.support.jobs import read_markers, restore_lost_pool, write_chats
@@ -101,3 +108,25 @@ def test_archived_record_of_a_lost_and_shared_segment_is_withdrawn_again(tmp_pat
     write_segment_record(tmp_path, SegmentRecord(sharing, b"", 0, (), "", shared_roots=roots))
     adopt_logged_segments(tmp_path, [] if is_lost else [shared], dict.fromkeys(roots, 2))
     assert find_segment_record(tmp_path, shared).segment.is_withdrawn == is_lost
+
+
+def restore_large_segment(**history):
+    """Return the batches that a segment loses with two rounds of two batches each."""
+    genesis = world.build_genesis(4, Parameters(scoring=ScoringConfig(gradient_batch_count=1)))
+    state = build_initial_state(genesis, "0" * 64, genesis.configuration)
+    state.data = (segment := replace(genesis.data, held_out_batch_count=10**6),)
+    usage = compute_batch_usage(state, 0, 3, LostHistory(2, **history))
+    return segment.held_out_batch_count - usage.count_unused_batches(segment)
+
+
+def test_restore_without_the_records_of_lost_jobs_scores_on_no_earlier_text(tmp_path):
+    assert restore_large_segment(may_lack_records=detect_lost_records(tmp_path)) == 10**6
+    (tmp_path / "genesis.json").touch()
+    assert detect_lost_records(tmp_path)  # also in the next restore
+    assert restore_large_segment() == 2 * 65
+
+
+def test_lost_job_may_have_raised_the_batches_of_a_round():
+    assert restore_large_segment(held_out_policy=HeldOutPolicy.KEEP) == 2 * 2
+    counts = {"1" * 64: 17}
+    assert restore_large_segment(held_out_policy=HeldOutPolicy.KEEP, job_batch_counts=counts) == 34

@@ -65,8 +65,8 @@ def restore_stopped_pool(
         bool,
         typer.Option(
             "--keep-held-out/--discard-held-out",
-            help="Keep the unused batches only if you have neither restored the pool nor raised "
-            "gradient_batch_count since the backup.",
+            help="Keep the unused batches only if you have not restored the pool, started a job "
+            "or raised gradient_batch_count since the backup.",
         ),
     ] = False,
     has_no_later_data: Annotated[
@@ -140,8 +140,8 @@ def _describe_result(result: "RestoreResult", options: "RestoreOptions") -> Iter
     yield "The log archive is lost or incomplete, so later rounds and changes are lost."
     if result.future_skip_count:
         yield (
-            f"Up to {result.future_skip_count:,} held-out batches of each data segment that you "
-            "add are skipped, and `add-data` needs --never-added for new text. Before you start a "
+            f"Up to {result.future_skip_count:,} held-out batches of each unpublished data segment "
+            "are skipped, and `add-data` needs --never-added for new text. Before you start a "
             "coordinator, see --help for the options that skip fewer batches."
         )
     if result.unconfirmed_keys:

@@ -4,7 +4,7 @@ import copy
 import secrets
 import sqlite3
 from collections import Counter
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Mapping, Sequence
 from contextlib import closing
 from enum import Enum, auto
 from pathlib import Path
@@ -49,7 +49,7 @@ class HeldOutPolicy(Enum):
     """What the operator states about the data and parameters of rounds that no record shows."""
 
     DISCARD = auto()  # nothing
-    KEEP = auto()  # no restore has followed, and `gradient_batch_count` was not raised
+    KEEP = auto()  # no restore or job has followed, and `gradient_batch_count` was not raised
     NO_LATER_DATA = auto()  # and no segment was added
 
 
@@ -63,6 +63,8 @@ class LostHistory(NamedTuple):
     held_out_policy: HeldOutPolicy = HeldOutPolicy.DISCARD
     open_round: OpenRound = OpenRound()  # of an archived state; a backup replays its own
     segments: Sequence[DataSegment] = ()  # all that the operator is known to have built
+    job_batch_counts: Mapping[Digest, int] = {}  # per round, by the ID of each known job
+    may_lack_records: bool = False  # of further segments and jobs
     withdrawn_roots: Collection[Digest] = ()
     operator_keys: Collection[PublicKey] = ()
     operator_record: OperatorRecord = OperatorRecord()
@@ -166,16 +168,24 @@ def compute_batch_usage(
     usage, policy = copy.deepcopy(state.batch_usage), history.held_out_policy
     round_count = 0 if history.is_complete else next_round_number - state.next_round_number
     is_unbounded = policy is HeldOutPolicy.DISCARD and round_count > 0
-    batches_per_round = MAX_GRADIENT_BATCH_COUNT + 1 if is_unbounded else state.batches_per_round
+    logged_ids = {job.data.held_out_digest for job in state.later_jobs}
+    counts = [
+        count for job_id, count in history.job_batch_counts.items() if job_id not in logged_ids
+    ]
+    counts.append(MAX_GRADIENT_BATCH_COUNT + 1 if is_unbounded else state.batches_per_round)
+    batches_per_round = max(counts)
     lost_count = round_count * batches_per_round
     # A lost history may itself have been restored from an older state, and have skipped as much.
     min_count = (next_round_number - 1) * batches_per_round if is_unbounded else 0
     logged_roots = {segment.held_out_root for segment in state.data}
     added_count = usage.lost_batch_count
-    for root in logged_roots.union(segment.held_out_root for segment in history.segments):
+    known = {segment.held_out_root: segment for segment in (*state.data, *history.segments)}
+    for root, segment in known.items():
         count = usage.used_counts.get(root, 0)
         count = count + open_batch_count if root in logged_roots else max(count, added_count)
         usage.raise_used_counts({root: max(count + lost_count, min_count)})
+        if is_unbounded and history.may_lack_records:  # of a job that had its text in another order
+            usage.raise_used_counts({root: segment.held_out_batch_count})
     if policy is not HeldOutPolicy.NO_LATER_DATA:
         usage.lost_batch_count += lost_count
     return usage

@@ -21,11 +21,13 @@ from hearthline.pool.row_tree import write_row_tree
 from hearthline.pool.segments import (
     SegmentRecord,
     WithdrawalStart,
+    count_skipped_batches,
     find_segment_record,
     get_record_path,
     has_segment_files,
     list_job_segments,
     list_numbered_segments,
+    mark_segment_never_added,
     mark_segment_withdrawn,
     mark_segments_logged,
     read_segment_records,
@@ -87,8 +89,8 @@ async def add_data(
                     "the restore; repeat it with its files, or discard it with `withdraw-data`"
                 )
         if paths:
-            has_lost_data = await connection.coordinator.count_lost_batches() > 0
-            segments += await asyncio.to_thread(
+            lost_count = await connection.coordinator.count_lost_batches()
+            new_segments = await asyncio.to_thread(
                 _build_segments,
                 pool,
                 job,
@@ -102,8 +104,11 @@ async def add_data(
                 chat_template,
                 report,
                 report_progress,
-                has_lost_data and not is_never_added,
+                lost_count > 0 and not is_never_added,
             )
+            for segment in new_segments:
+                mark_segment_never_added(pool.path, segment, lost_count)
+            segments += new_segments
         report.notes += (
             f"The documents of withdrawn segment {record.segment_index} count as duplicates since "
             "a restore; repeat its `withdraw-data` to add them again"
@@ -354,7 +359,9 @@ async def _publish_segment(
     connection: PoolClients, pool: PoolDirectory, job: Job, segment: DataSegment
 ) -> DataSegment:
     segment = await upload_segment(connection, pool, job, segment)
-    await connection.append_entry(AddData(segment, job.number))
+    lost_count = await connection.coordinator.count_lost_batches()
+    skipped_count = count_skipped_batches(pool.path, segment, lost_count)
+    await connection.append_entry(AddData(segment, job.number, skipped_count))
     mark_segments_logged(pool.path, [segment])
     return segment
 

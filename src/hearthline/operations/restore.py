@@ -208,6 +208,11 @@ def _rebase_inputs(
         key_paths = (backup_path or pool_path).glob(f"{layout.NODES_DIRECTORY}/*/key")
         history = history._replace(
             segments=[record.segment for record in records],
+            job_batch_counts={
+                job_id: item.batches_per_round
+                for job_id, item in read_job_records(pool_path).items()
+            },
+            may_lack_records=segments.detect_lost_records(pool_path),
             withdrawn_roots={
                 record.segment.held_out_root for record in records if record.is_withdrawal_lost
             },

@@ -85,7 +85,7 @@ class _PoolView(NamedTuple):
     jobs: list[JobProgress]
     parameters: Parameters
     validator_count: int
-    has_lost_data: bool
+    lost_batch_count: int
 
 
 def start_job(
@@ -114,7 +114,7 @@ def start_job(
         digest = _compute_request_digest(request, assignments)
         record = _find_reusable_record(pool, view.jobs, digest)
         is_new = record is None or record.job_id != view.jobs[-1].data[0].held_out_digest
-        if record is None and view.has_lost_data and not is_never_added:
+        if record is None and view.lost_batch_count and not is_never_added:
             raise HearthlineError(
                 "a restore may have lost additions or jobs, so text that the pool has no record of "
                 "may be public; nothing was published. Omit every file whose text was first used "
@@ -125,6 +125,7 @@ def start_job(
                 record = _build_record(
                     pool, path, view, request, assignments, digest, report, report_progress
                 )
+                segments.mark_segment_never_added(path, record.job.data, view.lost_batch_count)
                 report_progress("Uploading the base model and the data")
                 base_files = record.job.model.base_files.values()
                 _run_connected(pool, partial(_upload_blobs, path, list(base_files)))
@@ -153,7 +154,7 @@ async def _fetch_view(connection: PoolClients) -> _PoolView:
         await coordinator.list_job_progress(),
         await coordinator.get_parameters(),
         count_staked_validators((await coordinator.get_stakes()).values()),
-        await coordinator.count_lost_batches() > 0,
+        await coordinator.count_lost_batches(),
     )
 
 
@@ -306,11 +307,13 @@ async def _log_job(pool: PoolDirectory, record: JobRecord, connection: PoolClien
     await _upload_blobs(pool.path, [job.initial_model, job.evaluation_set], connection)
     compared = [item for item in jobs[-1].data if item.held_out_digest in record.compared_digests]
     counts = tuple(record.shared_batch_counts.get(item.held_out_root, 0) for item in compared)
+    lost_count = await connection.coordinator.count_lost_batches()
+    skipped_count = segments.count_skipped_batches(pool.path, job.data, lost_count)
     async with files.lock_file(pool.path / layout.CONFIG_LOCK_FILE):
         previous = await connection.coordinator.get_parameters()
         parameters = override_parameters(previous, record.assignments)
         check_new_parameters(previous, parameters)
-        await connection.append_entry(StartJob(job, parameters, previous, counts))
+        await connection.append_entry(StartJob(job, parameters, previous, counts, skipped_count))
         write_parameters(pool.config_path, record.assignments)
     return list_parameter_changes(previous, parameters)
 

@@ -24,6 +24,12 @@ class JobRecord(msgspec.Struct, frozen=True, kw_only=True):
     shared_batch_counts: dict[Digest, int]
 
     @property
+    def batches_per_round(self) -> int:
+        """The most held-out batches of a round, under the parameters that `start-job` has set."""
+        pairs = (item.partition("=") for item in self.assignments)
+        return 1 + int({name: value for name, _, value in pairs}["gradient_batch_count"])
+
+    @property
     def job_id(self) -> Digest:
         """The `SegmentRecord.job_id` of the job's segments. A restore can reuse a job's number."""
         return self.job.data.held_out_digest

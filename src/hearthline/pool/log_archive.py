@@ -19,7 +19,12 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
-from hearthline.pool.files import remove_temporary_files, sync_path, write_atomically
+from hearthline.pool.files import (
+    evict_cached_pages,
+    remove_temporary_files,
+    sync_path,
+    write_atomically,
+)
 from hearthline.protocol.crypto import derive_seed
 from hearthline.protocol.errors import HearthlineError
 
@@ -239,7 +244,8 @@ class ObjectDirectory:
     def read_object(self, name: ObjectName) -> bytes | None:
         """Return the object `name`, or None if it is missing or corrupt."""
         with suppress(FileNotFoundError):
-            content = (self._path / str(name)).read_bytes()
+            evict_cached_pages(path := self._path / str(name))
+            content = path.read_bytes()
             if blake3(data := content[_DIGEST_SIZE:]).digest() == content[:_DIGEST_SIZE]:
                 return data
         return None

@@ -7,11 +7,18 @@ from typing import Literal
 import msgspec
 from msgspec.structs import replace
 
-from hearthline.pool.directory import CORPUS_DIRECTORY, HELD_OUT_DIRECTORY, PUBLIC_DIRECTORY
+from hearthline.pool.directory import (
+    CORPUS_DIRECTORY,
+    GENESIS_FILE,
+    HELD_OUT_DIRECTORY,
+    PUBLIC_DIRECTORY,
+)
 from hearthline.pool.files import write_atomically
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment
+
+_LOST_RECORDS_FILE = "may-lack-records"
 
 
 class WithdrawalStart(msgspec.Struct, frozen=True):
@@ -43,10 +50,12 @@ class SegmentRecord(msgspec.Struct, frozen=True):
     held_out_fingerprints: bytes | None = None  # a subset; None up to release 0.4.0
     job_id: Digest | None = None  # the `held_out_digest` of its job's segment 0; None in job 1
     shared_roots: tuple[Digest, ...] = ()  # of other jobs' segments whose held-out text it may have
+    has_reused_text: bool = False  # it holds out text that another job may disclose
+    prior_lost_batch_count: int = 0  # of the lost rounds that, by `--never-added`, lacked its text
 
     @property
     def is_cancelled(self) -> bool:
-        """Whether the segment was withdrawn before any log had it, so none of its text is public."""
+        """Whether it was withdrawn before any log had it, so that none of its text is public."""
         return self.publication == "pending" and self.segment.is_withdrawn
 
     @property
@@ -102,6 +111,20 @@ def mark_segment_withdrawn(
         write_segment_record(pool_path, record)
 
 
+def mark_segment_never_added(pool_path: Path, segment: DataSegment, lost_batch_count: int) -> None:
+    """Record that the rounds lost so far, with `lost_batch_count` batches, lacked `segment`."""
+    if lost_batch_count and (record := find_segment_record(pool_path, segment)):
+        write_segment_record(pool_path, replace(record, prior_lost_batch_count=lost_batch_count))
+
+
+def count_skipped_batches(pool_path: Path, segment: DataSegment, lost_batch_count: int) -> int:
+    """Return how many batches of the unlogged `segment` are not fresh."""
+    record = find_segment_record(pool_path, segment)
+    if record and record.has_reused_text:  # only `reuse_held_out` then draws them
+        return segment.held_out_batch_count
+    return max(0, lost_batch_count - (record.prior_lost_batch_count if record else 0))
+
+
 def mark_segments_logged(pool_path: Path, logged: Sequence[DataSegment]) -> None:
     """Record that the additions of `logged` are complete, also if their commands did not end."""
     for segment in logged:
@@ -114,6 +137,14 @@ def _list_shared_roots(records: Sequence[SegmentRecord]) -> set[Digest]:
     return {
         root for item in records for root in item.shared_roots if root != item.segment.held_out_root
     }
+
+
+def detect_lost_records(pool_path: Path) -> bool:
+    """Return whether an incomplete restore, this one or an earlier one, created `pool_path`."""
+    marker_path = pool_path / _LOST_RECORDS_FILE
+    if not (pool_path / GENESIS_FILE).exists():
+        write_atomically(marker_path, b"")
+    return marker_path.exists()
 
 
 def mark_lost_withdrawals(pool_path: Path, backup_path: Path | None) -> None:

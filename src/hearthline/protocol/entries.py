@@ -226,6 +226,8 @@ class AddData(LogEntry, frozen=True):
 
     segment: DataSegment
     job_number: Count = 1  # refused unless it is the latest job
+    # Its first batches, which may be public. Unset: as many as lost rounds can have used.
+    skipped_batch_count: Count | msgspec.UnsetType = msgspec.UNSET
 
 
 class WithdrawData(LogEntry, frozen=True):
@@ -244,6 +246,7 @@ class StartJob(LogEntry, frozen=True):
     # One for each segment of the latest job: refused if it has fewer `private_batch_counts`.
     # The new job may hold out the text of that many batches.
     min_private_counts: tuple[Count, ...]
+    skipped_batch_count: Count | msgspec.UnsetType = msgspec.UNSET  # as in `AddData`
 
 
 class AwaitJob(LogEntry, frozen=True):

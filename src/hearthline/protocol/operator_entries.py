@@ -55,7 +55,7 @@ def process_operator_entry(
         case entries.AddData() | entries.WithdrawData() if entry.job_number != pool.job_number:
             return _CONCURRENT_CHANGE
         case entries.AddData():
-            _add_data(pool, entry.segment)
+            _add_data(pool, entry.segment, entry.skipped_batch_count)
         case entries.WithdrawData():
             return _withdraw_data(pool, entry.segment_index)
         case entries.RecordSettlement():
@@ -94,7 +94,7 @@ def start_job(
     usage = pool.batch_usage
     pool.batch_usage = BatchUsage(dict(usage.used_counts), usage.lost_batch_count)
     pool.data, pool.awaits_job = (), False
-    _add_data(pool, job.data)
+    _add_data(pool, job.data, entry.skipped_batch_count)
     pool.reset_training()
     return None
 
@@ -131,10 +131,13 @@ def _set_paused(pool: PoolState, is_paused: bool) -> Refusal | None:
     return None
 
 
-def _add_data(pool: PoolState, segment: DataSegment) -> None:
+def _add_data(
+    pool: PoolState, segment: DataSegment, skipped_count: int | msgspec.UnsetType
+) -> None:
     if all(segment.held_out_root != known.held_out_root for known in pool.data):
         usage = pool.batch_usage
-        usage.raise_used_counts({segment.held_out_root: usage.lost_batch_count})
+        count = usage.lost_batch_count if skipped_count is msgspec.UNSET else skipped_count
+        usage.raise_used_counts({segment.held_out_root: count})
         pool.data += (segment,)
         pool.progress.defer_plateau(pool.parameters)
 

@@ -151,6 +151,7 @@ class SegmentBuilder:
             built = self._write_files(spool, kept & ~held_out, private_spool, held_out)
             self._describe_documents(spool, kept, kept & ~held_out)
         job_id = built.segment.held_out_digest if self._other_jobs else None
+        may_reuse = self._other_jobs is not None and self._other_jobs.may_reuse
         record = SegmentRecord(
             built.segment,
             # Repeating the call then adds nothing.
@@ -164,6 +165,7 @@ class SegmentBuilder:
             held_out_fingerprints=spool.fingerprints[held_out].tobytes(),
             job_id=self._records[0].job_id if self._records else job_id,
             shared_roots=tuple(self._other_jobs.shared_roots) if self._other_jobs else (),
+            has_reused_text=may_reuse and bool((held_out & is_reserved).any()),
         )
         write_segment_record(self._pool_path, record)
         return built

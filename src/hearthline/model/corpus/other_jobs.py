@@ -85,7 +85,7 @@ class OtherJobs:
         self.has_disclosed_documents = False  # that `may_reuse` would have kept
         self._pool = pool
         self._count_private_batches = count_private_batches
-        self._may_reuse = may_reuse
+        self.may_reuse = may_reuse
         self._jobs: dict[Digest | None, Job] = {None: pool.first_job}
         self._jobs |= {job_id: item.job for job_id, item in read_job_records(pool.path).items()}
         self._records: dict[Digest | None, list[SegmentRecord]] = {}
@@ -179,7 +179,7 @@ class OtherJobs:
         comparison = text.compare_documents(spool, mask)
         is_public = comparison.is_public | comparison.is_exposing | is_trained
         is_private = text.select_private_documents(spool, mask, is_public)
-        if not self._may_reuse:
+        if not self.may_reuse:
             self.has_disclosed_documents |= bool((is_held_out & ~is_public & ~is_private).any())
         if (is_repetitive := is_private & comparison.is_repetitive).any():
             self.repeated_texts.append(text)
@@ -190,7 +190,7 @@ class OtherJobs:
         segments = [record.segment for record in records]
         roots = [segment.held_out_root for segment in segments]
         self.shared_roots += roots if is_shared else ()
-        if self._may_reuse or not is_shared:
+        if self.may_reuse or not is_shared:
             return [segment.held_out_batch_count for segment in segments]
         logged = self._count_private_batches(roots)
         # Rounds that a restore has lost may have used any batch of a segment that is not pending.

@@ -182,8 +182,9 @@ class OverlapFinder:
         public_counts = _count_found(index, public, partial(self._sample_ngrams, stride))
         is_counted = ((counts <= max_count) & (public_counts <= MAX_COPY_COUNT)).repeat(counts)
         is_public = is_counted & (public_counts > 0).repeat(counts)
-        found_counts = np.bincount(documents[is_public], minlength=len(mask))
-        return found_counts / np.bincount(documents[is_counted], minlength=len(mask)).clip(1)
+        shares = np.bincount(documents[is_public], minlength=len(mask)).astype(np.float64)
+        shares /= np.bincount(documents[is_counted], minlength=len(mask)).clip(1)
+        return shares
 
     def find_stored_conversations(self, mask: Mask, rows: Iterator[Block]) -> Mask:
         """Return which conversations in `mask` are one of the padded `rows`."""
