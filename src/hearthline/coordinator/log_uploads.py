@@ -138,10 +138,10 @@ class LogUploader:
                 )
             if not records:
                 raise RefusedError(ErrorCode.UNAVAILABLE, f"log record {index + 1} is not stored")
-            version = self._format_version(self._get_progress(), records[-1].position.index)
-            name = ObjectName(format_segment_slot(index + 1), version)
+            slot = format_segment_slot(index + 1, index := records[-1].position.index)
+            name = ObjectName(slot, self._format_version(self._get_progress(), index))
             await self._writer.store_object(name, msgspec.msgpack.encode(records), is_urgent=True)
-            self.sealed_index = index = records[-1].position.index
+            self.sealed_index = index
 
     async def upload_head(self, *, is_urgent: bool) -> None:
         """Store every object that the replica's position depends on, and then a head for it.
@@ -195,7 +195,8 @@ class LogUploader:
             writer, run_query = self._checkpoint_writer, self._replica.database.run_query
             start, versions = self._replica.tail.start, await self._list_holders(writer)
             version = self._format_version(start.progress, start.log_index)
-            if not writer.count_copies(name := ObjectName(CHECKPOINT_SLOT, version)):
+            name = ObjectName(CHECKPOINT_SLOT, version)
+            if writer.count_copies(name) < writer.write_quorum:
                 ledger = await run_query(
                     formats.read_ledger_index,
                     start.progress.final_round_number,
@@ -275,10 +276,7 @@ class LogUploader:
     def _find_sealed_index(self) -> int | None:
         """A segment of another process counts only with a quorum: its upload may have failed."""
         writer, log_id = self._writer, self._replica.log_id
-        versions, known_index = (
-            writer.list_latest_versions(),
-            max(self.sealed_index, self.effects.log_index),
-        )
+        versions = writer.list_latest_versions()
         checkpoint = LogVersion.from_text(versions.get(CHECKPOINT_SLOT, FIRST_VERSION))
         storage_version = self._replica.tail.start.progress.storage_version
         if checkpoint.storage_version + STORAGE_VERSIONS_PER_ROUND <= storage_version:
@@ -288,7 +286,7 @@ class LogUploader:
         durable_segments = [
             item
             for item in segments
-            if item.last_index <= known_index
+            if item.last_index <= self.sealed_index
             or item.last_index < self._replica.tail.first_index
             or writer.count_copies(item.name) >= writer.write_quorum
         ]

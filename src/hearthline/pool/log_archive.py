@@ -31,7 +31,7 @@ from hearthline.protocol.errors import HearthlineError
 LOG_ARCHIVE_DIRECTORY = "log-archive"
 STATE_SLOT = "state"  # the head of the log; up to release 0.5.0, the whole state
 CHECKPOINT_SLOT = "checkpoint"
-SEGMENT_SLOT_PREFIX = "log-"  # followed by the index of the segment's first record
+SEGMENT_SLOT_PREFIX = "log-"  # followed by the indexes of the segment's first and last record
 ADDRESSES_SLOT = "addresses"  # only up to release 0.5.0
 FENCE_SLOT = "fence"  # no state or addresses with a lower version are acknowledged
 FIRST_VERSION = "0"  # also the only version of an immutable object
@@ -111,17 +111,15 @@ def select_latest_versions(names: Iterable[ObjectName]) -> dict[str, str]:
     }
 
 
-def format_segment_slot(first_index: int) -> str:
-    """Return the slot of the segment that starts with log record `first_index`."""
-    return f"{SEGMENT_SLOT_PREFIX}{first_index}"
+def format_segment_slot(first_index: int, last_index: int) -> str:
+    """Return the slot of a range of log records. No shorter range may replace it."""
+    return f"{SEGMENT_SLOT_PREFIX}{first_index}-{last_index}"
 
 
 def list_segments(versions: Mapping[str, str], log_id: int) -> list[Segment]:
     """Return the segments of log `log_id` in `versions`, in order. They can overlap."""
     return sorted(
-        Segment(
-            int(slot.removeprefix(SEGMENT_SLOT_PREFIX)), version.log_index, ObjectName(slot, text)
-        )
+        Segment(int(slot.split("-")[1]), version.log_index, ObjectName(slot, text))
         for slot, text in versions.items()
         if slot.startswith(SEGMENT_SLOT_PREFIX)
         and (version := LogVersion.from_text(text)).log_id == log_id
