@@ -42,6 +42,7 @@ _REACHABLE_PEERS: dict[NodeAction | None, tuple[NodeAction | None, ...]] = {
 }
 _COPY_MS = 300
 _PROBE_MS = 1400  # from a node's first missed heartbeat until the writer has probed its port
+_PORT_PROBE_MS = 1000  # of which the probe takes this long
 _LINK_PROBE_MS = 5000  # between the probes of a link, and between their reports
 _LAST_LINK_PROBE_MS = 1000  # the same from send-by on
 
@@ -95,7 +96,9 @@ class WindowSimulation:
         self._status, self._faults, self._now_ms = machine.get_status(), faults, 0
         self._published, self._upload_ms = opening.deadlines, upload_ms
         self._max_shares, self._slow_span_ms = max_shares or {}, slow_span_ms
-        self._nodes = {name: SimulatedNode(name, self._status, parameters) for name in names}
+        self._nodes: dict[str, SimulatedNode] = {}
+        for name in names:
+            self._nodes[name] = SimulatedNode(name, self._status, parameters, self._nodes)
         self._commits: dict[PublicKey, Message] = {}
         self._reveals: dict[PublicKey, Message] = {}
         for key, (commit_lead_ms, reveal_lead_ms) in zip(keys, leads_ms, strict=True):
@@ -172,7 +175,9 @@ class WindowSimulation:
         node.process_answers(self._status, self._now_ms)
         node.serve_requests(self._now_ms)
         if node.action == "kill":
-            self._nodes[node.name] = SimulatedNode(node.name, node.status, self._parameters)
+            self._nodes[node.name] = SimulatedNode(
+                node.name, node.status, self._parameters, self._nodes
+            )
             self._nodes[node.name].action = "kill"
         if not node.is_running:
             return
@@ -208,7 +213,7 @@ class WindowSimulation:
         ]
         batch += [*(heartbeat.entry for _, heartbeat in heartbeats), *reports]
         batch += [
-            entries.StorageStopped(name)
+            entries.StorageStopped(name, self._now_ms - _PORT_PROBE_MS)
             for name in health.get_down_nodes(_PROBE_MS)
             if self._nodes[name].action in ("kill", "drop", "cut", "log_cut")
         ]

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Mapping
 from dataclasses import dataclass, field
 from typing import Literal
 
@@ -12,7 +13,7 @@ from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase, Status
 from hearthline.protocol.rounds.storage_health import compute_connection_timeout_ms
-from hearthline.storage.allowances import UploadTick
+from hearthline.storage.allowances import UploadStart, UploadTick
 from hearthline.storage.closing import Heartbeat, HeartbeatPlanner, Tick
 
 STEP_MS = 100
@@ -57,13 +58,23 @@ class Request:
     response: asyncio.Future[object] = field(default_factory=asyncio.Future)
     is_decided: bool = False
     refusal: Refusal | None = None
+    start_proof: str = ""
+    asks_for_turn: bool = False  # it sends no body until the node has read its head
+    head_ms: int = 0  # when that reached the kernel
+    is_open: bool = False  # the node has read the head of its reveal
 
 
 class SimulatedNode:
     """One process of the node `name`. A restart replaces it."""
 
-    def __init__(self, name: str, status: Status, parameters: Parameters) -> None:
-        self.name, self.status = name, status
+    def __init__(
+        self,
+        name: str,
+        status: Status,
+        parameters: Parameters,
+        peers: Mapping[str, "SimulatedNode"],
+    ) -> None:
+        self.name, self.status, self.peers = name, status, peers
         self.planner = HeartbeatPlanner(name)
         self.action: NodeAction | None = None
         self.link_bytes_per_s = math.inf  # of its probes, once it has found that they lag
@@ -107,9 +118,8 @@ class SimulatedNode:
                 continue
             if message and (self.action == "disk" or not self._acknowledged_ms):
                 request.is_decided, request.refusal = True, _UNAVAILABLE
-            if message and not request.is_decided and request.missing_size <= 0:
-                stamp_ms = self.planner.allowances.stamp_reveal((1, message.key), now_ms)
-                self.arrivals_ms.setdefault(message, stamp_ms)
+            if message and not request.is_decided and message not in self.arrivals_ms:
+                self._receive_message(request, message, now_ms)
             if not self.is_running:
                 continue
             if message is None:
@@ -119,6 +129,40 @@ class SimulatedNode:
                 request.response.set_exception(RefusedError.from_refusal(request.refusal))
             elif request.is_decided:
                 request.response.set_result("receipt")
+
+    def _receive_message(self, request: Request, message: Message, now_ms: int) -> None:
+        allowances, key, stamp_ms = self.planner.allowances, (1, request.key), now_ms
+        request.head_ms = request.head_ms or now_ms
+        if not message.is_commit and self.is_running:
+            if not request.is_open:
+                request.is_open = True
+                allowances.open_upload(
+                    key, UPDATE_SIZE, request.head_ms if request.asks_for_turn else now_ms
+                )
+                if request.asks_for_turn:
+                    allowances.start_wait(key, request.head_ms, has_asked=True)
+                allowances.confirm_upload(key)
+                self._redeem_proof(request, now_ms)
+            allowances.record_progress(key, int(UPDATE_SIZE - max(0, request.missing_size)), now_ms)
+        if request.missing_size <= 0:
+            if not message.is_commit:
+                allowances.finish_upload(key, now_ms)
+                stamp_ms = allowances.get_stamp_ms(key, now_ms)
+            self.arrivals_ms[message] = stamp_ms
+
+    def _redeem_proof(self, request: Request, now_ms: int) -> None:
+        if request.start_proof:
+            start_ms, issued_ms, name = request.start_proof.split(".")
+            start, key = UploadStart(int(start_ms), int(issued_ms)), (1, request.key)
+            if self.planner.allowances.claim_start(key, start):
+                peer = self.peers[name]
+                lacks_log = self._is_connected(now_ms) and not peer._is_connected(now_ms)
+                has_failed = peer.action not in (None, "log_cut") or lacks_log
+                has_failed |= peer.planner.interrupted_ms >= start.issued_ms
+                self.planner.allowances.decide_claim(key, has_failed)
+
+    def _is_connected(self, now_ms: int) -> bool:
+        return 0 < self._acknowledged_ms > now_ms - compute_connection_timeout_ms(self._parameters)
 
     def process_answers(self, status: Status, now_ms: int) -> None:
         """Receive `status` and the acknowledgements, if the node reaches the log."""
@@ -151,16 +195,14 @@ class SimulatedNode:
         tick = Tick(now_ms, self._cpu_ms, pool_ms, now_ms, *state, self._read_uploads())
         if heartbeat := planner.process_tick(tick):
             self.unsent.append(heartbeat)
+        for message in self.arrivals_ms:
+            if not message.is_commit:
+                self.arrivals_ms[message] = planner.reveal_arrivals_ms[1, message.key]
 
     def _read_uploads(self) -> UploadTick:
-        sizes = {
-            (1, item.key): int(UPDATE_SIZE - item.missing_size)
-            for item in self.requests
-            if 0 < item.missing_size < UPDATE_SIZE
-        }
         is_congested = self.name in self.status.congested_storage_nodes
         link_bytes_per_s = self.link_bytes_per_s if is_congested else math.inf
-        return UploadTick(sizes, self.status.upload_grace_ms, link_bytes_per_s)
+        return UploadTick(self.status.upload_grace_ms, link_bytes_per_s)
 
     def _get_upload_state(self, key: PublicKey, now_ms: int) -> UploadState:
         missing_sizes = [
@@ -170,9 +212,15 @@ class SimulatedNode:
         ]
         is_complete = any(item.key == key and not item.is_commit for item in self.arrivals_ms)
         offset = UPDATE_SIZE if is_complete else UPDATE_SIZE - min([UPDATE_SIZE, *missing_sizes])
-        timeout_ms = compute_connection_timeout_ms(self._parameters)
-        is_connected = 0 < self._acknowledged_ms > now_ms - timeout_ms
         remaining_ms = max(0, self.status.reveal_deadline_ms - now_ms) * bool(self._acknowledged_ms)
         has_allowance = self.planner.allowances.has_allowance((1, key))
         is_active = bool(missing_sizes)
-        return UploadState(int(offset), is_active, is_connected, remaining_ms, 0, has_allowance)
+        start = self.planner.allowances.get_start((1, key), now_ms)
+        return UploadState(
+            int(offset),
+            is_active,
+            self._is_connected(now_ms),
+            remaining_ms,
+            has_allowance=has_allowance,
+            start_proof=f"{start.start_ms}.{start.issued_ms}.{self.name}" if start else "",
+        )

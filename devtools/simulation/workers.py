@@ -6,6 +6,8 @@ from collections.abc import Mapping
 from types import SimpleNamespace
 from typing import Any, cast
 
+from yarl import URL
+
 from devtools.simulation.storage_nodes import STEP_MS, UPDATE_SIZE, Message, Request, SimulatedNode
 from hearthline.client.home_transport import HomeTransport
 from hearthline.client.storage_reveals import RevealUpload
@@ -54,13 +56,17 @@ class SimulatedWorker(HomeTransport):
             for request, name in self._transfers.items()
             if request.missing_size > 0 and self._simulated_nodes[name].is_reachable
         ]
+        transfers = [
+            (request, node)
+            for request, node in transfers
+            if node.is_running or request.is_open or not request.asks_for_turn
+        ]
         for request, node in transfers:
             size = self._step_size * min(1 / len(transfers), max_shares.get(node.name, 1))
             self.reveal.sent_size += min(size, request.missing_size)
             request.missing_size -= size
             if node.is_running:
                 node.planner.record_worker_contact()
-                node.planner.allowances.record_bytes(round(size))
 
     async def _refresh_nodes(self) -> None:
         """The nodes never change."""
@@ -83,11 +89,13 @@ class SimulatedWorker(HomeTransport):
         return b""
 
     async def _send_reveal_request(
-        self, name: str, method: str, *arguments: Any, **options: Any
+        self, name: str, method: str, path: str, *arguments: Any, **options: Any
     ) -> object:
         if method == "GET":
             return await self._wait_for_response(name, Request(self.reveal.key, None))
         self._transfers[request := Request(self.reveal.key, self.reveal, UPDATE_SIZE)] = name
+        request.asks_for_turn = options["expect100"]
+        request.start_proof = URL(path).query.get("start_proof", "")
         try:
             return await self._wait_for_response(name, request)
         finally:

@@ -248,65 +248,36 @@ def test_overloaded_replica_adopts_only_from_a_receiver_without_an_open_port(
     assert bool(entries) is is_adopted
 
 
-def list_transfers(decide_request, start_s, size=2**20):
-    """Return the node and query of each upload in 30 s, while all nodes are 5 s behind.
+def list_transfers(start_s, has_allowance):
+    """Return the nodes that get an upload in 30 s, while none of them copies it.
 
-    The deadline is 5 s after send-by, which is at `-start_s`. `decide_request(name, query)` returns
-    whether the node accepts the connection, or raises a refusal.
+    The deadline is 5 s after send-by, which is at `-start_s`.
     """
-    transfers, holders = [], set()
+    names, size = [], 2**20
 
-    async def split_upload(data):
-        yield data
-
-    async def send_request(name, method, path, *arguments, data=None, **options):
+    async def send_request(name, method, *arguments, **options):
         if method == "GET":
-            return UploadState(size * (name in holders), name in holders, True, backlog_ms=5000)
-        transfers.append((name, query := path.partition("&")[2]))
-        if decide_request(name, query):
-            await data.as_bytes()
-            holders.add(name)
+            is_active = name in names
+            return UploadState(size * is_active, is_active, True, has_allowance=has_allowance)
+        names.append(name)
         await asyncio.Event().wait()
 
     async def upload_reveal():
-        transport = SimpleNamespace(send_request=send_request, split_upload=split_upload)
+        transport = SimpleNamespace(send_request=send_request)
         upload = RevealUpload(transport, REVEAL, bytes(size), "abcdefgh", -start_s, 5 - start_s)
         with contextlib.suppress(TimeoutError):
             await asyncio.wait_for(upload.obtain_receipt(), 30)
 
     run_in_virtual_time(upload_reveal(), random.Random(0))
-    return transfers
+    return names
 
 
-@pytest.mark.parametrize("start_s", [-1, 1])
-def test_at_most_two_lagging_nodes_get_a_reveal(start_s):
-    assert [name for name, _ in list_transfers(lambda *_: True, start_s)] == ["a", "b"]
-
-
-def test_duplicate_of_a_reveal_after_send_by_stays_optional_and_backs_off():
-    def refuse_duplicates(name, query):
-        if "is_optional" in query:
-            raise RefusedError(ErrorCode.OVERLOADED, "scripted")
-        return True
-
-    _, *duplicates = list_transfers(refuse_duplicates, 1)
-    assert 3 <= len(duplicates) <= 7
-    assert all("is_optional=true" in query for _, query in duplicates)
-
-
-def test_worker_returns_to_the_overloaded_node_if_the_next_gives_it_no_connection():
-    def redirect_reveal(name, query):
-        if name == "a" and "may_redirect" in query:
-            raise RefusedError(ErrorCode.OVERLOADED, "scripted")
-        return name == "a"
-
-    assert [name for name, _ in list_transfers(redirect_reveal, 1)][:3] == ["a", "b", "a"]
-
-
-@pytest.mark.parametrize(("start_s", "may_redirect"), [(-1, True), (1, False)])
-def test_small_update_allows_no_redirect_after_send_by(start_s, may_redirect):
-    _, query = list_transfers(lambda *_: True, start_s, 70_000)[0]
-    assert ("may_redirect" in query) is may_redirect
+@pytest.mark.parametrize(
+    ("start_s", "has_allowance", "expected"),
+    [(-1, False, "ab"), (1, False, "a"), (-1, True, "a"), (1, True, "a")],
+)
+def test_at_most_two_lagging_nodes_get_a_reveal(start_s, has_allowance, expected):
+    assert list_transfers(start_s, has_allowance) == list(expected)
 
 
 async def test_late_poll_keeps_the_home_while_no_other_node_answers(monkeypatch):

@@ -70,9 +70,53 @@ def test_random_loss_of_the_log_makes_no_upload_late(seed):
     check_random_log_cut(seed)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="two-silent-nodes-lose-a-reveal")
 def test_upload_that_would_end_by_send_by_survives_two_silent_nodes_of_five():
     parameters = fit_parameters(4, commit_window_ms=5000, reveal_window_ms=20_000)
     faults = [Fault("drop", name, 25_000 - 5620, 10**9) for name in list_node_names(5)[1::3]]
     simulation = WindowSimulation(parameters, 5, faults, [(3000, 6798)] * 60, 66, 1200)
     assert count_receipts(simulation.run_until_seal().reveals.values()) == 60
+
+
+def run_long_uploads(faults, margin_ms):
+    """Uploads of 27 s to five nodes would end `margin_ms` before the deadline."""
+    leads_ms = [(3000, 27_000 + margin_ms)] * WORKER_COUNT
+    result = WindowSimulation(PARAMETERS, 5, faults, leads_ms, 1, 27_000).run_until_seal()
+    assert result.status.extension_ms == 0
+    return count_receipts(result.reveals.values()), result.status.now_ms - DEADLINE_MS
+
+
+def restart_in_turn(first_ms, interval_ms):
+    starts_ms = range(first_ms, first_ms + 5 * interval_ms, interval_ms)
+    names = list_node_names(5)
+    return [Fault("kill", name, ms, ms + 2000) for name, ms in zip(names, starts_ms, strict=True)]
+
+
+@pytest.mark.parametrize("interval_ms", [2500, 6000, 15_000])
+@pytest.mark.parametrize("lead_ms", [25_000, 12_000, 6000])
+def test_long_upload_survives_a_rolling_restart_that_may_outlast_the_deadline(lead_ms, interval_ms):
+    faults = restart_in_turn(DEADLINE_MS - lead_ms, interval_ms)
+    receipt_count, seal_ms = run_long_uploads(faults, FAILOVER_MS)
+    assert receipt_count == WORKER_COUNT
+    assert seal_ms <= faults[-1].start_ms - DEADLINE_MS + 27_000 + FAILOVER_MS
+
+
+@pytest.mark.parametrize("action", ["kill", "pause", "drop", "cut", "disk", "log_cut"])
+@pytest.mark.parametrize("lead_ms", [25_000, 12_000, 5500])
+def test_long_upload_survives_the_loss_of_two_nodes_of_five(action, lead_ms):
+    faults = [Fault(action, name, DEADLINE_MS - lead_ms, 10**9) for name in list_node_names(2)]
+    assert run_long_uploads(faults, FAILOVER_MS)[0] == WORKER_COUNT
+
+
+@pytest.mark.parametrize("lead_ms", [15_000, 6000])
+def test_upload_that_is_too_slow_stays_late_after_a_rolling_restart(lead_ms):
+    receipt_count, seal_ms = run_long_uploads(restart_in_turn(DEADLINE_MS - lead_ms, 2500), -2000)
+    assert receipt_count == 0 and seal_ms <= FAILOVER_MS
+
+
+@pytest.mark.parametrize("duration_ms", [1500, 2000, 2800])
+@pytest.mark.parametrize("lead_ms", [20_000, 9000])
+def test_upload_without_spare_time_survives_a_short_cut_of_all_nodes(lead_ms, duration_ms):
+    start_ms = DEADLINE_MS - lead_ms
+    faults = [Fault("cut", name, start_ms, start_ms + duration_ms) for name in list_node_names(5)]
+    assert run_long_uploads(faults, 1000)[0] == WORKER_COUNT
+    assert duration_ms > 2000 or run_long_uploads(faults, -1000)[0] == 0  # else there is a grace

@@ -126,9 +126,9 @@ async def test_upload_that_a_comparison_has_slowed_ranks_before_a_later_one():
     assert first_end_s < second_end_s
 
 
-@pytest.mark.parametrize(("backlog_ms", "expected"), [(5000, "other"), (500, "busy")])
-async def test_reveal_leaves_a_node_whose_copies_lag_and_names_it(
-    monkeypatch, backlog_ms, expected
+@pytest.mark.parametrize(("has_allowance", "expected"), [(False, "other"), (True, "busy")])
+async def test_uncopied_reveal_leaves_a_node_that_lags_alone_and_names_it(
+    monkeypatch, has_allowance, expected
 ):
     monkeypatch.setattr(timing, "MIN_PROBE_INTERVAL_S", 0.01)
     paths, probes = {}, asyncio.Semaphore(0)
@@ -136,10 +136,10 @@ async def test_reveal_leaves_a_node_whose_copies_lag_and_names_it(
     async def send_request(name, method, path, *arguments, **options):
         if method == "GET":
             probes.release()
-            return UploadState(len(DATA), True, True, backlog_ms=backlog_ms * (name == "busy"))
+            return UploadState(len(DATA), True, True, has_allowance=has_allowance, start_proof="x")
         paths[name] = path
         if name == "busy":
-            upload._send_by_s = upload._deadline_s = time.monotonic()
+            upload._send_by_s = time.monotonic()
             for _ in range(50):
                 await probes.acquire()
         return name
@@ -148,4 +148,4 @@ async def test_reveal_leaves_a_node_whose_copies_lag_and_names_it(
     transport = SimpleNamespace(send_request=send_request, split_upload=split_buffer)
     upload = RevealUpload(transport, message, DATA, ["busy", "other"])
     assert await upload.obtain_receipt() == expected
-    assert paths[expected].endswith("previous_node=busy") == (expected == "other")
+    assert paths[expected].endswith("previous_node=busy&start_proof=x") == (expected == "other")

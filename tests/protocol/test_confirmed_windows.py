@@ -156,16 +156,16 @@ def test_outage_that_stopped_the_pool_time_leaves_time_to_repeat_a_commit(stop_m
     assert isinstance(apply_entry(machine, commit), Receipt) is is_accepted
 
 
-def test_commits_close_briefly_after_their_confirmation_if_a_live_node_has_not_drained():
+def test_commits_stay_open_for_a_silent_node_until_it_is_down():
     machine = open_round()
     commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)
     advance_to(machine, COMMIT_DEADLINE_MS)
-    advance_to(machine, COMMIT_DEADLINE_MS + 1000, NAMES[1:])
+    advance_to(machine, COMMIT_DEADLINE_MS + STORAGE_TIMEOUT_MS, NAMES[1:])
     late = replace(commit, arrival_ms=COMMIT_DEADLINE_MS + 1)
     assert apply_entry(machine, late).code is ErrorCode.UNAVAILABLE
     assert isinstance(apply_entry(machine, replace(commit, arrival_ms=COMMIT_DEADLINE_MS)), Receipt)
     assert machine.get_challenge() is None
-    advance_to(machine, COMMIT_DEADLINE_MS + 1750, NAMES[1:])
+    advance_to(machine, COMMIT_DEADLINE_MS + STORAGE_TIMEOUT_MS + TICK_MS, NAMES[1:])
     assert (machine.get_status().phase, machine.get_status().extension_ms) == (Phase.REVEAL, 0)
 
 
@@ -306,7 +306,7 @@ def test_heartbeat_that_a_cut_has_delayed_closes_no_deadline():
 def test_seal_waits_two_seconds_for_nodes_that_accept_no_connection():
     def build_entry(name, now_ms):
         is_stopped = name in NAMES[:4] and now_ms > DEADLINE_MS - 500
-        return StorageStopped(name) if is_stopped else HeartbeatEntry(name, now_ms)
+        return StorageStopped(name, now_ms - 1000) if is_stopped else HeartbeatEntry(name, now_ms)
 
     timeline_ms = run_until_final(open_round(), build_entry).diagnostics.timeline_ms
     assert timeline_ms["sealed"] - DEADLINE_MS == 1750
@@ -315,7 +315,7 @@ def test_seal_waits_two_seconds_for_nodes_that_accept_no_connection():
 def test_drain_timeout_starts_again_when_the_write_quorum_returns():
     def build_heartbeat(name, now_ms):
         if not 500 < now_ms - DEADLINE_MS < 64_000:
-            return HeartbeatEntry(name, 0 if name == NAMES[0] else now_ms)
+            return HeartbeatEntry(name, min(now_ms, DEADLINE_MS) if name == NAMES[0] else now_ms)
 
     record = run_until_final(open_round(), build_heartbeat)
     assert record.header.extensions == ()

@@ -83,6 +83,6 @@ def test_majority_that_stops_after_the_deadline_repeats_the_window():
     heartbeats = silence_after_deadline(9, 8000, has_restarted=True)
 
     def build_entry(name, now_ms):
-        return heartbeats(name, now_ms) or StorageStopped(name)
+        return heartbeats(name, now_ms) or StorageStopped(name, now_ms - 1000)
 
     assert run_until_final(open_round(), build_entry).header.extension_ms > 12_000

@@ -13,7 +13,7 @@ from devtools.simulation.deadlines import (
     list_node_names,
 )
 from hearthline.protocol.rounds.outages import merge_intervals
-from hearthline.protocol.rounds.windows import MAX_ALLOWANCE_MS, MAX_RETRY_PERIODS
+from hearthline.protocol.rounds.windows import MAX_RETRY_PERIODS, MIN_ALLOWANCE_LIMIT_MS
 from tests.support.simulation import fit_parameters
 
 WINDOW_MS, FAILOVER_MS = 20_000, 5000
@@ -174,7 +174,7 @@ def test_slow_links_lose_no_early_reveal_and_leave_late_ones_late(slow_count, sh
 def test_round_ends_although_slow_links_never_deliver():
     options = {"upload_ms": 1000, "max_shares": dict.fromkeys(NAMES, 0.0005)}
     simulation = WindowSimulation(PARAMETERS, 9, [], [(9000, 15_000)] * 6, **options)
-    assert simulation.run_until_seal().status.now_ms <= DEADLINE_MS + MAX_ALLOWANCE_MS + 1000
+    assert simulation.run_until_seal().status.now_ms <= DEADLINE_MS + MIN_ALLOWANCE_LIMIT_MS + 1000
 
 
 @pytest.mark.parametrize("slow_count", [0, 4])

@@ -1,75 +1,164 @@
 """Which uploads may end after the reveal deadline, and for how long the seal waits for them."""
 
-import math
-
 import pytest
 
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.rounds.windows import MAX_ALLOWANCE_MS
-from hearthline.storage.allowances import UploadAllowances, UploadTick
+from hearthline.protocol.rounds.windows import compute_allowance_limit_ms
+from hearthline.storage.allowances import UploadAllowances, UploadStart, UploadTick
 
-DEADLINE_MS, KEY = 60_000, (1, "worker")
-SEND_BY_MS = DEADLINE_MS - Parameters().failover_ms
+DEADLINE_MS, KEY, PARAMETERS = 60_000, (1, "worker"), Parameters()
+SEND_BY_MS = DEADLINE_MS - PARAMETERS.failover_ms
 LINK = {"link_bytes_per_s": 100_000}
+FULL_RATE = PARAMETERS.storage_bytes_per_s
 
 
-def find_expiry_ms(start_ms, bytes_per_s, stall_ms=math.inf, restart_size=2**40, **faults):
-    """Return for how long past the deadline an endless upload could still end as timely."""
-    allowances, now_ms = UploadAllowances(), start_ms
-    while now_ms <= DEADLINE_MS or allowances.list_pending_uploads():
-        if now_ms > DEADLINE_MS:
-            assert allowances.stamp_reveal(KEY, now_ms) == DEADLINE_MS
-        now_ms += 100
-        size = int((min(now_ms, stall_ms) - start_ms) * bytes_per_s / 1000) % restart_size
-        allowances.record_progress(KEY, size)
-        allowances.process_tick(
-            UploadTick({KEY: size}, **faults), now_ms, DEADLINE_MS, Parameters()
-        )
-    assert allowances.stamp_reveal(KEY, now_ms) == now_ms
-    return now_ms - 100 - DEADLINE_MS
+class Node:
+    """Has one upload of `total_size` bytes, whose request arrived at `start_ms`."""
+
+    def __init__(self, start_ms, total_size=2**50, is_checked=True):
+        self.allowances, self.now_ms, self.size = UploadAllowances(), start_ms, 0
+        self.allowances.process_tick(UploadTick(), start_ms, DEADLINE_MS, PARAMETERS)
+        self.allowances.open_upload(KEY, total_size, start_ms)
+        if is_checked:
+            self.allowances.confirm_upload(KEY)
+
+    def run_until(self, end_ms, bytes_per_s=0, other_bytes_per_s=0, restart_size=2**60, **faults):
+        while self.now_ms < end_ms:
+            self.now_ms += 100
+            self.size += bytes_per_s // 10
+            if bytes_per_s:
+                self.allowances.record_progress(KEY, self.size % restart_size, self.now_ms)
+            self.allowances.record_bytes(other_bytes_per_s // 10)
+            self.allowances.process_tick(UploadTick(**faults), self.now_ms, DEADLINE_MS, PARAMETERS)
+
+    def find_expiry_ms(self, *rates, **faults):
+        """Return for how long past the deadline the upload holds the seal."""
+        self.run_until(DEADLINE_MS + 100, *rates, **faults)
+        while self.allowances.list_pending_uploads():
+            self.run_until(self.now_ms + 100, *rates, **faults)
+        assert self.allowances.get_stamp_ms(KEY, self.now_ms) == self.now_ms
+        return self.now_ms - 100 - DEADLINE_MS
+
+    def finish_upload(self):
+        """Return whether a last byte that arrives now is timely."""
+        self.allowances.record_progress(KEY, self.size + 1, self.now_ms)
+        self.allowances.finish_upload(KEY, self.now_ms)
+        return self.allowances.get_stamp_ms(KEY, self.now_ms) <= DEADLINE_MS
 
 
-def test_upload_has_no_allowance_without_a_fault():
-    assert find_expiry_ms(SEND_BY_MS, 100_000) == 0
+@pytest.mark.parametrize("other_rate", [0, FULL_RATE * 7 // 10])
+def test_upload_has_no_allowance_without_a_fault_or_a_full_link(other_rate):
+    assert Node(SEND_BY_MS).find_expiry_ms(FULL_RATE // 20, other_rate) == 0
 
 
-@pytest.mark.parametrize("faults", [LINK, {"grace_ms": 8000}])
+@pytest.mark.parametrize("faults", [LINK, {"grace_ms": 8000}, {"other_bytes_per_s": FULL_RATE}])
 @pytest.mark.parametrize("lead_ms", [2000, 0])
-def test_upload_that_begins_long_after_send_by_has_no_allowance(faults, lead_ms):
-    assert find_expiry_ms(DEADLINE_MS - lead_ms, 100_000, **faults) == 0
+def test_upload_that_begins_long_after_send_by_without_asking_has_no_allowance(faults, lead_ms):
+    assert Node(DEADLINE_MS - lead_ms).find_expiry_ms(FULL_RATE // 10, **faults) == 0
 
 
 def test_grace_covers_an_upload_only_while_it_advances():
-    assert find_expiry_ms(SEND_BY_MS, 1000, grace_ms=8000) == 8000
-    assert find_expiry_ms(SEND_BY_MS, 1000, SEND_BY_MS + 1000, grace_ms=8000) == 0
+    assert Node(SEND_BY_MS).find_expiry_ms(1000, grace_ms=8000) == 8000
+    (node := Node(SEND_BY_MS)).run_until(SEND_BY_MS + 1000, 1000, grace_ms=8000)
+    assert node.find_expiry_ms(grace_ms=8000) == 0
 
 
 def test_upload_that_keeps_pace_with_a_congested_link_has_a_bounded_allowance():
-    assert find_expiry_ms(SEND_BY_MS, 20_000, **LINK) == MAX_ALLOWANCE_MS
+    assert Node(SEND_BY_MS).find_expiry_ms(20_000, **LINK) == compute_allowance_limit_ms(PARAMETERS)
 
 
 def test_trickle_on_a_congested_link_does_not_hold_the_seal():
-    assert find_expiry_ms(SEND_BY_MS, 100, **LINK) == 0
+    assert Node(SEND_BY_MS).find_expiry_ms(100, **LINK) == 0
 
 
 @pytest.mark.parametrize(("lead_ms", "max_expiry_ms"), [(5000, 8000), (50_000, 16_000)])
 def test_withheld_byte_holds_the_seal_for_at_most_one_backoff(lead_ms, max_expiry_ms):
     """It has credit for 3 s, then a timeout of 13 s, and never more than the link's delay."""
-    assert find_expiry_ms(DEADLINE_MS - lead_ms, 100_000, DEADLINE_MS, **LINK) <= max_expiry_ms
+    (node := Node(DEADLINE_MS - lead_ms)).run_until(DEADLINE_MS, 100_000, **LINK)
+    assert node.find_expiry_ms(**LINK) <= max_expiry_ms
 
 
 @pytest.mark.parametrize("stall_ms", [5000, 12_000], ids=["retransmission", "resumption"])
 def test_upload_keeps_its_allowance_through_a_retransmission_backoff_at_the_recovery(stall_ms):
-    allowances, recovery_ms = UploadAllowances(), DEADLINE_MS + 30_000
-    for now_ms in range(DEADLINE_MS - 13_000, recovery_ms + stall_ms, 100):
-        is_congested = now_ms < recovery_ms
-        allowances.record_bytes(2000 * is_congested)
-        tick = UploadTick({KEY: min(now_ms, recovery_ms)}, **(LINK if is_congested else {}))
-        allowances.process_tick(tick, now_ms, DEADLINE_MS, Parameters())
-    assert allowances.has_allowance(KEY)  # or its client would not resume
-    assert allowances.stamp_reveal(KEY, now_ms) == DEADLINE_MS
+    (node := Node(DEADLINE_MS - 13_000)).run_until(DEADLINE_MS + 30_000, 1000, 20_000, **LINK)
+    node.run_until(node.now_ms + stall_ms)
+    assert node.allowances.has_allowance(KEY)  # or its client would not resume
+    assert node.finish_upload()
 
 
 def test_repeated_bytes_of_an_upload_earn_no_allowance():
     """Its first pass takes 10 s, and ends with credit for at most `storage_timeout_ms`."""
-    assert 10_000 <= find_expiry_ms(SEND_BY_MS, 20_000, restart_size=200_000, **LINK) <= 13_000
+    expiry_ms = Node(SEND_BY_MS).find_expiry_ms(20_000, restart_size=200_000, **LINK)
+    assert 10_000 <= expiry_ms <= 13_000
+
+
+@pytest.mark.parametrize("has_log", [True, False])
+def test_bytes_without_a_commitment_fill_the_link_only_while_none_can_be_checked(has_log):
+    (node := Node(SEND_BY_MS, is_checked=False)).run_until(DEADLINE_MS, FULL_RATE, has_log=has_log)
+    assert node.allowances.is_link_full is not has_log
+
+
+def test_time_on_a_full_link_is_credited_and_no_more():
+    (node := Node(SEND_BY_MS)).run_until(DEADLINE_MS + 20_000, FULL_RATE // 20, FULL_RATE)
+    assert node.find_expiry_ms(FULL_RATE // 20) == pytest.approx(25_000, abs=1000)
+
+
+@pytest.mark.parametrize(("bytes_per_s", "is_timely"), [(FULL_RATE // 20, True), (1000, False)])
+def test_only_an_upload_that_keeps_pace_with_a_full_link_is_timely(bytes_per_s, is_timely):
+    (node := Node(SEND_BY_MS)).run_until(DEADLINE_MS + 10_000, bytes_per_s, FULL_RATE)
+    assert node.finish_upload() is is_timely
+
+
+def test_byte_that_is_withheld_on_a_full_link_is_late():
+    node = Node(SEND_BY_MS - 2000, FULL_RATE // 10 + 1)
+    node.run_until(SEND_BY_MS, FULL_RATE // 20, FULL_RATE)
+    node.run_until(DEADLINE_MS + 100, 0, FULL_RATE)
+    assert not node.finish_upload()
+
+
+@pytest.mark.parametrize(
+    ("lead_ms", "sending_ms", "is_timely"),
+    [(5000, 4000, True), (5000, 5500, False), (1000, 500, True), (-200, 100, False)],
+)
+def test_queued_upload_is_timely_if_its_own_time_fits(lead_ms, sending_ms, is_timely):
+    node = Node(DEADLINE_MS - lead_ms)
+    node.allowances.start_wait(KEY, node.now_ms, has_asked=True)
+    node.run_until(DEADLINE_MS + 40_000)
+    assert node.allowances.has_delayed_uploads() is (lead_ms > 0)
+    node.allowances.finish_wait(KEY, node.now_ms)
+    node.run_until(node.now_ms + sending_ms, 1000)
+    assert node.finish_upload() is is_timely
+
+
+@pytest.mark.parametrize("is_buffer_full", [False, True])
+def test_stall_of_the_node_is_credited_only_if_it_has_stopped_the_sender(is_buffer_full):
+    (node := Node(SEND_BY_MS)).run_until(DEADLINE_MS - 1000, 1000)
+    node.now_ms += 4000
+    node.run_until(node.now_ms + 100)
+    node.allowances.record_progress(KEY, node.size + 1, node.now_ms, is_buffer_full)
+    assert node.finish_upload() is is_buffer_full
+
+
+@pytest.mark.parametrize(
+    ("bytes_per_s", "idle_ms", "has_start"), [(1000, 0, True), (700, 0, False), (3900, 2000, False)]
+)
+def test_only_an_advancing_upload_that_would_be_timely_can_keep_its_start(
+    bytes_per_s, idle_ms, has_start
+):
+    (node := Node(10_000, 40_000)).run_until(20_000, bytes_per_s)
+    node.run_until(20_000 + idle_ms)
+    expected = UploadStart(10_000, node.now_ms) if has_start else None
+    assert node.allowances.get_start(KEY, node.now_ms) == expected
+
+
+@pytest.mark.parametrize(
+    ("issued_ms", "has_node_failed", "expected_ms"),
+    [(48_000, True, 40_000), (48_000, False, 0), (30_000, True, 0)],
+)
+def test_move_is_credited_only_after_a_failure_and_with_a_recent_proof(
+    issued_ms, has_node_failed, expected_ms
+):
+    node = Node(50_000)
+    node.allowances.claim_start(KEY, UploadStart(10_000, issued_ms))
+    node.allowances.decide_claim(KEY, has_node_failed)
+    assert node.find_expiry_ms(1000) == expected_ms

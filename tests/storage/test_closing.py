@@ -145,7 +145,9 @@ def test_running_log_interrupts_a_node_only_while_no_worker_reaches_it(
     intervals = merge_intervals(item for entry in entries for item in entry.interruptions)
     expected = [(start_ms + a, start_ms + (b or end_ms)) for a, b in expected_ms]
     assert intervals == ([] if is_early else expected)
-    assert entries[-1].reconnected_ms == (start_ms + end_ms if is_early and expected else 0)
+    assert entries[-1].early_cut == (
+        (expected[0][0], start_ms + end_ms) if is_early and expected else None
+    )
 
 
 @pytest.mark.parametrize(

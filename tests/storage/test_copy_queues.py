@@ -19,7 +19,6 @@ from hearthline.storage import copy_queues, reveal_copies, timing
 from hearthline.storage.copy_queues import NodeBacklog, PeerQueue
 from hearthline.storage.replication import Replicator
 from hearthline.storage.reveal_copies import RevealCopier, RevealCopies
-from hearthline.storage.reveals import RevealReceiver
 from tests.support.storage_cluster import wait_until
 
 BLOB = BlobRef("0" * 64, 1000)
@@ -108,16 +107,15 @@ async def test_peer_that_reports_a_longer_backlog_gets_no_copies_for_a_while(
 
 
 def test_unread_reveals_count_as_a_backlog(clock):
-    assert NodeBacklog(lambda: 2.0).excess_s == 2
+    assert NodeBacklog(lambda: 2.0).age_s == 2
 
 
-def test_only_a_backlog_beyond_that_of_the_peers_is_an_excess(clock):
+def test_backlog_is_shared_once_the_peers_lag_too(clock):
     backlog = NodeBacklog(float)
-    with backlog.track_operation("reveal"):
-        clock.now_s += 5
-        assert backlog.excess_s == 5
+    with backlog.track_operation("reveal", 5):
+        assert (backlog.age_s, backlog.is_shared) == (5, False)
         backlog.peer_ages_s.extend([3.0, 4.0] * 2)
-        assert backlog.excess_s < 0
+        assert backlog.is_shared
     assert backlog.age_s == 0
 
 
@@ -253,19 +251,10 @@ async def test_silent_peers_are_replaced_although_no_other_reveal_advances(silen
     assert any(name.startswith("b") for name in holders) == (len(silent_names) == 1)
 
 
-@pytest.mark.parametrize(
-    ("peer_age_s", "size", "is_handed_off"),
-    [(0, 10**6, True), (2, 10**6, False), (0, 10**7, False)],
-)
-async def test_only_a_small_reveal_is_handed_off_and_only_if_no_peer_lags(
-    clock, peer_age_s, size, is_handed_off
-):
+@pytest.mark.parametrize("peer_age_s", [0, 2])
+async def test_copy_is_hedged_only_if_neither_the_node_nor_its_peers_lag(clock, peer_age_s):
     copier = create_copier(2, 0)
     copier.backlog.peer_ages_s.extend([peer_age_s] * 4)
     assert copier._confirm_hedge(6, "b0") == (not peer_age_s)
-    receiver = RevealReceiver(copier._context, copier, Mock(), Mock(), Mock())
-    reveal = Mock(upload_s=0, is_handed_off=False, message=Mock(body=Mock(size=size)))
-    with copier.backlog.track_operation("other reveal", 60), contextlib.suppress(RefusedError):
+    with copier.backlog.track_operation("other reveal", 60):
         assert not copier._confirm_hedge(6, "b0")
-        receiver._hand_off_if_lagging(reveal)
-    assert reveal.is_handed_off == is_handed_off

@@ -1,4 +1,4 @@
-"""When a node pauses its copies and redirects reveals, with a scripted pool time."""
+"""When a node pauses its copies and waits for earlier bytes, with a scripted pool time."""
 
 import asyncio
 import contextlib
@@ -6,13 +6,17 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.parameters import Parameters
 from hearthline.storage.ingress import Ingress
 
 BYTES_PER_S = 100_000_000
 SIZE = 40_000_000  # 0.4 s
 KEY = (1, "worker")
+
+
+@pytest.fixture(autouse=True)
+def empty_sockets(monkeypatch):
+    monkeypatch.setattr("hearthline.storage.ingress.is_buffer_full", lambda *_: False)
 
 
 @contextlib.asynccontextmanager
@@ -27,7 +31,7 @@ async def create_ingress(remaining_ms, upload_count):
     context.coordinator.get_max_pool_time_ms.return_value = 0
     ingress = Ingress(context, Mock())
     ingress.get_arrival_ms = lambda request: 0
-    request = Mock(content=Mock(readany=AsyncMock(return_value=b"x")))
+    request = Mock(headers={}, content=Mock(readany=AsyncMock(return_value=b"x")))
     async with contextlib.AsyncExitStack() as stack:
         for _ in range(upload_count):
             chunks = ingress.read_reveal(request, (1, object()), SIZE)
@@ -41,24 +45,6 @@ async def test_copies_pause_before_the_last_reveals_begin(remaining_ms, expected
         assert ingress.needs_whole_link() is expected
 
 
-async def test_of_simultaneous_reveals_only_those_that_exceed_the_link_are_redirected():
-    async with create_ingress(1000, 1) as ingress:
-        ingress.record_bytes(15_000_000)  # an observed rate of 60 MB/s
-        ingress.check_capacity(SIZE)
-    async with create_ingress(1000, 2) as ingress:
-        with pytest.raises(RefusedError, match="overloaded: 2 other uploads"):
-            ingress.check_capacity(SIZE)
-
-
-async def test_reveal_is_redirected_only_with_time_for_a_new_connection():
-    async with create_ingress(550, 2) as ingress:
-        with pytest.raises(RefusedError, match="overloaded"):
-            ingress.check_capacity(SIZE)
-    async with create_ingress(450, 2) as ingress:
-        ingress.record_bytes(25_000_000)
-        ingress.check_capacity(SIZE)
-
-
 @pytest.mark.parametrize("unread_size", [50, 100], ids=["stalled", "complete"])
 async def test_timely_retry_waits_for_the_unread_bytes_of_its_upload(monkeypatch, unread_size):
     monkeypatch.setattr("hearthline.storage.ingress._get_data_age_s", lambda request: 3600)
@@ -68,7 +54,9 @@ async def test_timely_retry_waits_for_the_unread_bytes_of_its_upload(monkeypatch
         return b"x"
 
     async def read_body():
-        async for _ in ingress.read_reveal(Mock(content=Mock(readany=read_byte)), KEY, 100):
+        async for _ in ingress.read_reveal(
+            Mock(headers={}, content=Mock(readany=read_byte)), KEY, 100
+        ):
             pass
 
     async with create_ingress(1000, 0) as ingress:
@@ -84,7 +72,7 @@ async def test_timely_retry_waits_for_the_unread_bytes_of_its_upload(monkeypatch
 async def test_retry_does_not_wait_for_a_body_that_ended_inside_a_chunk(monkeypatch):
     monkeypatch.setattr("hearthline.storage.ingress._get_data_age_s", lambda request: 3600)
     async with create_ingress(1000, 0) as ingress:
-        request = Mock(content=Mock(readany=AsyncMock(return_value=b"x")))
+        request = Mock(headers={}, content=Mock(readany=AsyncMock(return_value=b"x")))
         await anext(chunks := ingress.read_reveal(request, KEY, SIZE))
         retry = asyncio.create_task(ingress.wait_for_earlier_bytes(Mock(), KEY))
         await asyncio.sleep(0)
@@ -103,7 +91,10 @@ async def test_each_concurrent_request_waits_for_one_predecessor():
         awaited_bodies.extend(bodies)
         await asyncio.sleep(0)
 
-    request, awaited_bodies = Mock(content=Mock(readany=AsyncMock(return_value=b"x"))), []
+    request, awaited_bodies = (
+        Mock(headers={}, content=Mock(readany=AsyncMock(return_value=b"x"))),
+        [],
+    )
     async with create_ingress(1000, 0) as ingress:
         ingress._wait_until_read = wait_until_read
         for chunks in await asyncio.gather(*(start_upload() for _ in range(20))):

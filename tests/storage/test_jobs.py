@@ -15,8 +15,7 @@ from hearthline.protocol.entries import StartJob
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.messages import Reveal
-from hearthline.storage.redirects import RevealQuery
-from hearthline.storage.reveals import RevealReceiver
+from hearthline.storage.reveals import RevealQuery, RevealReceiver
 from tests.support.synthetic_pool import create_segment
 
 

@@ -18,6 +18,7 @@ from hearthline.pool.config import find_free_ports
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.placement import Placement
+from hearthline.protocol.records import Phase
 from hearthline.storage import link_probes, timing
 from tests.support.refusals import get_refusal_code
 from tests.support.storage_cluster import read_raw_response, run_proxied_cluster, wait_until
@@ -35,10 +36,6 @@ async def test_pool_names_and_avoids_a_slow_node_until_it_recovers(proxied_clust
     assert (
         await get_refusal_code(cluster.client.send_request(name, "GET", path, dict)) == "overloaded"
     )
-    upload = cluster.put_message(
-        name, "/v1/reveals?may_redirect=true", submission.reveal, submission.data
-    )
-    assert await get_refusal_code(upload) == "overloaded"
 
     home = await cluster.create_home(name)
     await home.get_status()
@@ -129,7 +126,7 @@ async def test_forged_reports_raise_only_an_alert(cluster):
     home = await cluster.create_home(name)
     home.storage.health.adopt_status(await cluster.coordinator.get_status())
     assert home.list_nodes()[0].name == name and not home.storage.health.avoided_names
-    path = "/v1/reveals?may_redirect=true"
+    path = "/v1/reveals"
     await cluster.put_message(name, path, submission.reveal, submission.data)
     await cluster.wait_for_status(lambda status: status.reveal_count == 1)
 
@@ -194,6 +191,7 @@ async def test_source_is_slow_although_its_full_link_also_delays_the_headers(mon
     context = SimpleNamespace(
         parameters=Parameters(),
         peers=SimpleNamespace(open_response=open_response),
+        status=SimpleNamespace(phase=Phase.COMMIT),
         store=SimpleNamespace(disk=None),
     )
     monitor = link_probes.LinkMonitor(context, None, None)
@@ -210,6 +208,7 @@ async def test_lag_on_a_busy_downlink_neither_accuses_nor_clears_a_source(monkey
     context = SimpleNamespace(
         parameters=Parameters(),
         peers=SimpleNamespace(open_response=open_response),
+        status=SimpleNamespace(phase=Phase.COMMIT),
         store=SimpleNamespace(disk=None),
     )
     monitor = link_probes.LinkMonitor(context, None, None)

@@ -4,11 +4,9 @@ import asyncio
 
 import pytest
 
-from hearthline.client.reveal_sender import UploadState
-from hearthline.client.timing import MAX_BACKLOG_MS
 from tests.support.disk_faults import inject_fault, start_faulty_storage
 from tests.support.refusals import get_refusal_code
-from tests.support.storage_cluster import read_raw_response, run_cluster, wait_until
+from tests.support.storage_cluster import run_cluster, wait_until
 
 RECEIVER = "storage-0"
 
@@ -66,35 +64,18 @@ async def test_late_repetition_counts_with_the_stamp_of_a_slow_receiver(
         assert await refusal == "reveal_late"
 
 
-async def test_lagging_node_hands_a_reveal_off_and_logs_it_if_no_other_node_does(tmp_path):
+async def test_reveals_overtake_one_whose_copies_are_stuck(tmp_path):
     async with run_cluster(tmp_path, 3, 10_000, start_storage=start_faulty_storage) as cluster:
-        stuck, moved, abandoned = await cluster.open_reveal_window(3, storage_timeout_ms=600_000)
+        stuck, *others = await cluster.open_reveal_window(3, storage_timeout_ms=600_000)
         faults = [
             inject_fault(cluster, name, "block-fsync", stuck.blob.digest)
             for name in cluster.names[1:]
         ]
-        upload = asyncio.create_task(
-            cluster.upload_reveals([stuck], cluster.create_client(RECEIVER))
-        )
-
-        async def is_lagging():
-            path = f"/v1/reveals/{cluster.round_number}/{stuck.reveal.key}"
-            state = await cluster.client.send_request(RECEIVER, "GET", path, UploadState)
-            return state.backlog_ms > MAX_BACKLOG_MS
-
-        await wait_until(is_lagging)
-        for item in (moved, abandoned):
-            reader, writer = await cluster.connect_to_node(RECEIVER)
-            head = cluster.encode_upload_head(
-                "/v1/reveals?may_redirect=1", item.reveal, len(item.data)
-            )
-            writer.write(head + item.data)
-            assert "name it as previous_node" in (await read_raw_response(reader))["message"]
-            writer.close()
+        client = cluster.create_client(RECEIVER)
+        upload = asyncio.create_task(cluster.upload_reveals([stuck], client))
+        await wait_until(lambda: len(cluster.list_holders(stuck.blob)) == 3)
+        await cluster.upload_reveals(others, client)
         for fault in faults:
             fault.unlink()
         await upload
-        await cluster.wait_until_healthy(*cluster.names)  # a long block counts as a disk fault
-        path = f"/v1/reveals?previous_node={RECEIVER}"
-        assert await cluster.put_message("storage-1", path, moved.reveal, moved.data)
         await cluster.wait_for_status(lambda status: status.reveal_count == 3)

@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from hearthline.client.wire import CommitRequest
-from hearthline.storage.ingress import has_received_body
+from hearthline.storage.ingress import is_buffer_full
 from tests.support.storage_cluster import read_raw_response, run_cluster
 
 NODE = "storage-0"
@@ -38,11 +38,17 @@ async def test_reveal_is_timely_although_its_node_reads_it_after_the_deadline(tm
         assert "signature" in response
 
 
-def test_unread_bytes_count_as_received():
-    sender, receiver = socket.socketpair()
+def test_buffer_is_full_once_unread_bytes_hold_back_the_sender():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        sender = socket.create_connection(listener.getsockname())
+        receiver, _ = listener.accept()
     with sender, receiver:
-        request = Mock(content_length=1000, content=Mock(total_bytes=100))
+        request = Mock()
         request.transport.get_extra_info.return_value = receiver
-        assert not has_received_body(request)
-        sender.sendall(bytes(900))
-        assert has_received_body(request)
+        sender.sendall(bytes(1000))
+        assert not is_buffer_full(request)
+        sender.setblocking(False)
+        with pytest.raises(BlockingIOError):
+            while True:
+                sender.send(bytes(2**16))
+        assert is_buffer_full(request)

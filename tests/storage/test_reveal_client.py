@@ -15,7 +15,6 @@ from hearthline.client.reveal_sender import UploadState
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.protocol.crypto import Signed
-from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.parameters import Parameters
@@ -36,21 +35,17 @@ async def upload_to_two_nodes(
     send_by_s=-math.inf,
     deadline_s=math.inf,
     names="ab",
-    busy_names="",
     remote_names="",
 ):
     """Upload `REVEAL` to the nodes `names`, and return those that got a request, in order.
 
     A node answers once `has_receipt(name, upload_names, probe_count)`. The times are relative.
-    `busy_names` have a backlog.
     """
     upload_names, probe_names = [], []
 
     async def receive_reveal(request):
         upload_names.append(name := request.match_info["name"])
         await request.read()
-        if name in busy_names and "max_backlog_ms" in request.query:
-            raise RefusedError(ErrorCode.OVERLOADED, "scripted")
         while not has_receipt(name, upload_names, probe_names.count("a")):
             await asyncio.sleep(0.01)
         return service.encode_response(RECEIPT)
@@ -138,16 +133,15 @@ async def test_client_leaves_the_site_of_a_silent_node():
     assert names == ["a", "c"]
 
 
-async def test_busy_node_takes_a_reveal_that_has_no_receipt_by_send_by():
+@pytest.mark.parametrize("offset", [0, 1, SIZE], ids=["queued", "stalled", "uncopied"])
+async def test_client_stays_past_send_by_at_a_node_that_credits_the_delay(offset):
     names = await upload_to_two_nodes(
-        lambda name, count: UploadState(SIZE, True, True),
-        lambda name, *_: name != "a",
+        lambda name, count: UploadState(offset, True, True, has_allowance=True),
+        lambda name, upload_names, count: count >= 4,
         send_by_s=0.5,
         deadline_s=600,
-        names="abc",
-        busy_names="bc",
     )
-    assert names == ["a", "b", "c"]
+    assert names == ["a"]
 
 
 async def test_client_keeps_its_request_to_a_node_that_waits_for_a_coordinator():
@@ -219,6 +213,7 @@ async def test_transfer_that_loses_a_comparison_sends_no_further_bytes():
             if not (await reader.readuntil(b"\r\n\r\n")).startswith(b"PUT /b"):
                 await reader.read()
                 return
+            writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
             has_started.set()
             await is_decided.wait()
             try:

@@ -1,17 +1,15 @@
 import asyncio
-import contextlib
 
 import pytest
 from msgspec.structs import replace
 
-from hearthline.client.reveal_sender import UploadState
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.protocol.crypto import is_signature_valid
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.records import Phase
-from hearthline.storage import node, reveal_copies, reveals, timing
+from hearthline.storage import node, reveal_copies, reveals
 from tests.support.disk_faults import inject_fault
-from tests.support.storage_cluster import read_raw_response, run_proxied_cluster, wait_until
+from tests.support.storage_cluster import read_raw_response, wait_until
 
 NODE = "storage-0"
 
@@ -143,34 +141,6 @@ async def test_equal_updates_of_many_keys_are_all_acknowledged(cluster):
     assert cluster.list_holders(submissions[0].blob) == set(cluster.names)
 
 
-async def test_slow_node_redirects_only_a_late_reveal_whose_sender_allows_it(tmp_path):
-    """The link has 2% of its configured rate, so the 24 MB of uploads end after the deadline."""
-    async with run_proxied_cluster(tmp_path, 1, value_count=1_000_000) as cluster:
-        cluster.proxies[NODE].bytes_per_s = 2_000_000
-        slow_client, data = cluster.create_client(), cluster.build_update()
-        cluster.client.urls[NODE] = f"http://{cluster.pool.config.storage[0].listen}"
-
-        async def get_refusal_code(submission, may_redirect):
-            path = f"/v1/reveals?may_redirect={may_redirect}&offset=1"  # else `wrong_offset`
-            reader, writer = await cluster.open_upload(NODE, path, submission.reveal, len(data) - 1)
-            with contextlib.closing(writer):
-                return (await read_raw_response(reader))["code"]
-
-        async def has_all_uploads():
-            return await cluster.read_metric(NODE, "hearthline_storage_uploads") >= 12
-
-        for window_ms, expected in [(8000, "overloaded"), (600_000, "wrong_offset")]:
-            last, *others = await cluster.open_reveal_window(
-                [data] * 13, reveal_window_ms=window_ms
-            )
-            uploads = asyncio.ensure_future(cluster.upload_reveals(others, slow_client))
-            await wait_until(has_all_uploads)
-            await asyncio.sleep(2 * timing.RATE_WINDOW_S)
-            assert await get_refusal_code(last, "true") == expected
-            assert await get_refusal_code(last, "false") == "wrong_offset"
-            uploads.cancel()
-
-
 def run_storage_with_low_limits(pool, name):
     reveals.MAX_INTERRUPTED_UPLOADS = reveals.MAX_UNCHECKED_UPLOADS = 4
     reveal_copies.MAX_CONCURRENT_COPIES = 2
@@ -186,31 +156,29 @@ async def restart_with_low_limits(cluster):
 
 async def test_unchecked_uploads_are_limited_while_no_coordinator_answers(single_node_cluster):
     await restart_with_low_limits(cluster := single_node_cluster)
-    *accepted, refused = await cluster.open_reveal_window(5)
+    *accepted, refused, proven = await cluster.open_reveal_window(6)
+    receipt = await cluster.coordinator.submit_commit(proven.commit)
     cluster.processes.pause_node("coordinator-0")
     connections = [await cluster.send_prefix(item, len(item.data)) for item in accepted]
     with pytest.raises(RefusedError, match="overloaded: 4 uploads"):
         await cluster.put_message(NODE, "/v1/reveals", refused.reveal, refused.data)
+    uploads = [
+        RevealUpload(cluster.client, item.reveal, item.data, commit_receipt=receipt)
+        for item in (proven, refused)
+    ]
+    tasks = [asyncio.create_task(upload.obtain_receipt()) for upload in uploads]
+    await wait_until(lambda: uploads[1].last_refusal and "is busy" in str(uploads[0].trace))
+    assert uploads[0].last_refusal is None  # only its own commit's receipt exempts an upload
     cluster.processes.resume_node("coordinator-0")
+    await asyncio.gather(*tasks)
     for reader, writer in connections:
         assert "signature" in await read_raw_response(reader)
         writer.close()
 
 
-async def wait_for_admission(cluster, path, submission):
-    """`path` has offset 1. A slow fsync or a stall of the machine counts as a brief backlog."""
-
-    async def is_admitted():
-        with pytest.raises(RefusedError, match=r"overloaded|wrong_offset") as raised:
-            await cluster.put_message(NODE, path, submission.reveal, submission.data[1:])
-        return raised.value.code == "wrong_offset"
-
-    await wait_until(is_admitted)
-
-
 async def test_node_sends_a_bounded_number_of_copies_to_each_peer(faulty_cluster):
     await restart_with_low_limits(cluster := faulty_cluster)
-    last, *submissions = await cluster.open_reveal_window(7, storage_timeout_ms=600_000)
+    submissions = await cluster.open_reveal_window(6, storage_timeout_ms=600_000)
     fault = inject_fault(cluster, "storage-2", "block-fsync", "update-")
     upload = asyncio.gather(
         *(cluster.put_message(NODE, "/v1/reveals", item.reveal, item.data) for item in submissions)
@@ -222,39 +190,23 @@ async def test_node_sends_a_bounded_number_of_copies_to_each_peer(faulty_cluster
     await wait_until(lambda: count_copies("storage-1") == 6 and count_copies("storage-2") >= 2)
     await asyncio.sleep(0.3)
     assert count_copies("storage-2") == 2
-    path = "/v1/reveals?offset=1&max_backlog_ms="  # each copy needs 2 ms
-    with pytest.raises(RefusedError, match="overloaded: 6 other"):
-        await cluster.put_message(NODE, f"{path}10", last.reveal, last.data[1:])
-    await wait_for_admission(cluster, f"{path}20", last)
     fault.unlink()
     await upload
 
 
-async def test_node_whose_copies_lag_tells_workers_and_redirects_new_reveals(faulty_cluster):
+async def test_node_whose_copies_lag_still_accepts_reveals(faulty_cluster):
     cluster = faulty_cluster
-    first, second = await cluster.open_reveal_window(2, storage_timeout_ms=600_000)
+    submissions = await cluster.open_reveal_window(2, storage_timeout_ms=600_000)
     faults = [inject_fault(cluster, name, "block-fsync", "update-") for name in cluster.names[1:]]
-    upload = asyncio.create_task(cluster.upload_reveals([first], cluster.create_client(NODE)))
-
-    async def has_backlog(min_ms=100):
-        path = f"/v1/reveals/{cluster.round_number}/{first.reveal.key}"
-        state = await cluster.client.send_request(NODE, "GET", path, UploadState)
-        return state.backlog_ms > min_ms
-
-    await wait_until(has_backlog)
-    with pytest.raises(RefusedError, match="overloaded: 1 other"):  # which needs the link for 2 ms
-        await cluster.put_message(
-            NODE, "/v1/reveals?max_backlog_ms=100", second.reveal, second.data
-        )
-    await wait_until(lambda: has_backlog(1000))
-    with pytest.raises(RefusedError, match=r"overloaded: the node is .* s behind"):
-        await cluster.put_message(NODE, "/v1/reveals?is_optional=true", second.reveal, second.data)
+    uploads = []
+    for item in submissions:
+        uploads.append(RevealUpload(cluster.client, item.reveal, item.data, [NODE]))
+        uploads[-1].task = asyncio.create_task(uploads[-1].obtain_receipt())
+        await wait_until(lambda item=item: NODE in cluster.list_holders(item.blob))
+    assert [upload.last_refusal for upload in uploads] == [None, None]
     for fault in faults:
         fault.unlink()
-    await upload
-    await wait_for_admission(cluster, "/v1/reveals?offset=1&max_backlog_ms=0", second)
-    await cluster.wait_until_healthy(*cluster.names)  # a long block counts as a disk fault
-    assert await cluster.put_message(NODE, "/v1/reveals", second.reveal, second.data)
+    await asyncio.gather(*(upload.task for upload in uploads))
 
 
 async def test_abandoned_uploads_displace_only_each_other(single_node_cluster):

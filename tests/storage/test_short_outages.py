@@ -115,7 +115,7 @@ async def test_burst_loses_no_reveal_that_arrived_or_was_sent_in_time(tmp_path, 
         assert [item for item in responses[:timely_count] if "signature" not in item] == []
 
 
-async def test_busy_node_does_not_redirect_a_timely_reveal_after_the_deadline(tmp_path):
+async def test_busy_node_does_not_refuse_a_timely_reveal_after_the_deadline(tmp_path):
     async with run_proxied_cluster(tmp_path, value_count=10_000) as cluster:
         first, second = await cluster.open_reveal_window(
             2, reveal_window_ms=8000, storage_timeout_ms=600_000
@@ -127,7 +127,7 @@ async def test_busy_node_does_not_redirect_a_timely_reveal_after_the_deadline(tm
         _, first_writer = await cluster.send_prefix(first, len(first.data))
         await wait_until(lambda: cluster.list_holders(first.blob))
         cluster.processes.pause_node(NODE)
-        path = "/v1/reveals?max_backlog_ms=0"
+        path = "/v1/reveals"
         writer.write(
             cluster.encode_upload_head(path, second.reveal, len(second.data)) + second.data
         )

@@ -6,11 +6,11 @@ import re
 import time
 
 from hearthline.storage.link_probes import LINK_PROBE_PATH
-from hearthline.storage.reachability import _PROBE_PATH
+from hearthline.storage.reachability import NODE_STATE_PATH
 
 # The number of the nodes' periodic probes depends on how long a test takes.
 _PROBE_REQUEST = re.compile(
-    rf"GET ({LINK_PROBE_PATH}|{_PROBE_PATH}) HTTP/1\.1\r\n.*?\r\n\r\n".encode(), re.DOTALL
+    rf"GET ({LINK_PROBE_PATH}|{NODE_STATE_PATH})\S* HTTP/1\.1\r\n.*?\r\n\r\n".encode(), re.DOTALL
 )
 
 

@@ -62,6 +62,7 @@ class HomeClient(HomeTransport):
         self._pool = pool
         self._clock = PoolTimeEstimate()
         self._storage_version: int | None = None
+        self._commit_receipt: Signed[Receipt] | None = None
 
     def get_pool_time_ms(self) -> int:
         """Return an estimate of the pool time that errs early; 0 before the first status."""
@@ -101,7 +102,7 @@ class HomeClient(HomeTransport):
         parameters = self.opening.parameters if self.opening else DEFAULT_PARAMETERS
         margin_ms = compute_retry_margin_ms(parameters, parameters.commit_window_ms)
         deadline_ms = self.latest_status.commit_deadline_ms if self.latest_status else 0
-        return await self.send_hedged_request(
+        self._commit_receipt = await self.send_hedged_request(
             "/v1/commits",
             _RECEIPT_DECODER.decode,
             message,
@@ -109,6 +110,7 @@ class HomeClient(HomeTransport):
             self.convert_to_local_s(deadline_ms - margin_ms),
             margin_ms / 1000,
         )
+        return self._commit_receipt
 
     def create_upload(self, message: Signed[Reveal], data: Buffer) -> RevealUpload:
         """Return the upload of an update, after `wait_for_commit_close`. The home follows it."""
@@ -118,7 +120,16 @@ class HomeClient(HomeTransport):
             self.convert_to_local_s, (status.send_by_ms, status.reveal_deadline_ms)
         )
         names = [node.name for node in self.list_nodes()]
-        return RevealUpload(self.storage, message, data, names, send_by_s, end_s, self.set_home)
+        return RevealUpload(
+            self.storage,
+            message,
+            data,
+            names,
+            send_by_s,
+            end_s,
+            self.set_home,
+            self._commit_receipt,
+        )
 
     async def run_upload(self, upload: RevealUpload) -> Signed[Receipt]:
         """Return the receipt of `upload`, and stay at the node that gave it."""

@@ -16,7 +16,7 @@ from hearthline.client.abortable_body import AbortableBody
 from hearthline.client.failover import (
     REQUEST_ERRORS,
 )
-from hearthline.client.storage_transport import MESSAGE_HEADER, StorageTransport
+from hearthline.client.storage_transport import MESSAGE_HEADER, RECEIPT_HEADER, StorageTransport
 from hearthline.client.timing import (
     compute_timeout_scale,
 )
@@ -24,7 +24,7 @@ from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
-from hearthline.timing import ABANDON_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S, POLL_INTERVAL_S, STALL_TIMEOUT_S
 
 REPORTS_CONTENT_TYPE = "application/x-ndjson"
 
@@ -41,9 +41,10 @@ class UploadState(msgspec.Struct, frozen=True):
     is_connected: bool  # the node's heartbeats reach the log, which does not have it as slow
     remaining_ms: int = 0  # at least, until the deadline of the open reveal window
     worker_contact_ms: int = 0  # for peers: the latest pool time with a worker and without the log
-    has_allowance: bool = False  # a fault of most storage hosts lets it end past the deadline
-    backlog_ms: int = 0  # beyond that of the node's peers, while none of them has this reveal
+    has_allowance: bool = False  # storage delays it, so it may end past the deadline
     is_copied: bool = False  # its replicas can log it if the node fails
+    start_proof: str = ""  # if the node fails, the next credits the lost time for this
+    interrupted_ms: int = 0  # for peers: the latest pool time at which it had a fault
 
 
 class UploadReport(msgspec.Struct, omit_defaults=True):
@@ -70,9 +71,16 @@ class Transfer:
     is_complete: bool = False  # the node answered the last probe, and had all bytes
     lacks_log: bool = False  # at the last probe, unlike the next node
     allowance_s: float = -math.inf  # when the node last confirmed `UploadState.has_allowance`
+    start_proof: str = ""  # from the node's latest state of this transfer
+    proof_s: float = -math.inf  # when that arrived
     body: AbortableBody | None = None  # of the pending request
     reported_state: UploadState | None = None  # the latest in the response to that request
     next_report_s: float = -math.inf  # when the next is due
+
+    def record_proof(self, state: UploadState) -> None:
+        """Keep the proof in `state`, unless its node has lost the upload."""
+        if state.is_active or state.offset:
+            self.start_proof, self.proof_s = state.start_proof, time.monotonic()
 
 
 class RevealSender(ABC):
@@ -85,6 +93,7 @@ class RevealSender(ABC):
         data: Buffer,
         send_by_s: float,
         deadline_s: float,
+        commit_receipt: Signed[Receipt] | None,
     ) -> None:
         self.stages_ms: dict[str, int] = {}  # the latest `Server-Timing` of a node
         self.trace: list[str] = []  # the first events, each with its ms since the start
@@ -94,7 +103,9 @@ class RevealSender(ABC):
         self._data = memoryview(data)
         self._send_by_s = send_by_s
         self._deadline_s = deadline_s
+        self._commit_receipt = commit_receipt
         self._probe_latency_s = 0.0
+        self._may_queue = True  # until a node never asks for the body, as behind an old proxy
 
     @abstractmethod
     def _get_probe_interval_s(self) -> float:
@@ -104,8 +115,8 @@ class RevealSender(ABC):
         if len(self.trace) < MAX_TRACE_LENGTH:
             self.trace.append(f"{1000 * (time.monotonic() - self._start_s):.0f} {name} {event}")
 
-    def _has_allowance(self, transfer: Transfer) -> bool:
-        return time.monotonic() < transfer.allowance_s + ABANDON_TIMEOUT_S
+    def _has_allowance(self, transfer: Transfer, max_age_s: float = ABANDON_TIMEOUT_S) -> bool:
+        return time.monotonic() < transfer.allowance_s + max_age_s
 
     async def _get_transfer_state(self, transfer: Transfer) -> UploadState | None:
         """Return the node's latest report or its answer to a probe, or None if it is silent.
@@ -116,6 +127,7 @@ class RevealSender(ABC):
         if state is None or not state.is_connected:
             state = await self._probe_node(transfer.name)
             if state is not None:
+                transfer.record_proof(state)
                 return state
         poll_s, delay_s = interval_s / 16, 0.0
         while transfer.reported_state and time.monotonic() > transfer.next_report_s + 4 * poll_s:
@@ -133,6 +145,7 @@ class RevealSender(ABC):
         transfer.reported_state = report.state
         transfer.next_report_s = time.monotonic() + report.next_report_ms / 1000
         if report.state is not None:
+            transfer.record_proof(report.state)
             self._follow_deadline(report.state, start_s + report.age_ms / 1000)
 
     def _follow_deadline(self, state: UploadState, state_s: float) -> None:
@@ -163,15 +176,16 @@ class RevealSender(ABC):
         return state
 
     async def _send_data(self, transfer: Transfer, query: str) -> Signed[Receipt]:
-        """Upload to one node, and resume for as long as each connection advances the offset."""
+        """Upload to one node, and resume while each connection advances it or the node delays it."""
         offset = 0
         while True:
             try:
                 return await self._put_data(transfer, offset, query)
             except aiohttp.ClientError:
                 state = await self._probe_node(transfer.name)
-                if state is None or state.offset <= offset:
+                if state is None or not (state.offset > offset or state.has_allowance):
                     raise
+                await asyncio.sleep(POLL_INTERVAL_S * (state.offset <= offset))
                 offset = state.offset
             except RefusedError as error:
                 if error.code == ErrorCode.REQUEST_TIMEOUT and self._has_allowance(transfer):
@@ -218,6 +232,10 @@ class RevealSender(ABC):
             "Content-Length": str(len(self._data) - offset),
             MESSAGE_HEADER: msgspec.json.encode(self._message).decode(),
         }
+        if self._commit_receipt is not None:
+            headers[RECEIPT_HEADER] = msgspec.json.encode(self._commit_receipt).decode()
+        # Asking for a turn costs a round trip, for which the last moments have no time.
+        is_last_moment = 0 < self._deadline_s - start_s < STALL_TIMEOUT_S
         transfer.body = AbortableBody(generate_body())  # type: ignore[arg-type]
         try:
             return await self._transport.send_request(
@@ -228,6 +246,7 @@ class RevealSender(ABC):
                 read_body=read_body,
                 headers=headers,
                 data=transfer.body,
+                expect100=self._may_queue and not (offset or is_last_moment),
                 middlewares=(record_server_timing,),
             )
         finally:

@@ -1,4 +1,4 @@
-"""Chooses the nodes for one reveal: the next one follows a fault, a redirect or a backlog."""
+"""Chooses the nodes for one reveal: the next one follows a fault, and never a queue."""
 
 import asyncio
 import contextlib
@@ -20,19 +20,16 @@ from hearthline.client.failover import (
 from hearthline.client.retries import compute_backoff_s
 from hearthline.client.reveal_sender import MAX_TRACE_LENGTH, RevealSender, Transfer
 from hearthline.client.storage_transport import StorageTransport
-from hearthline.client.timing import (
-    MAX_BACKLOG_MS,
-    MAX_DUPLICATE_BACKLOG_MS,
-    compute_timeout_scale,
-)
+from hearthline.client.timing import compute_timeout_scale
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
-from hearthline.timing import ABANDON_TIMEOUT_S, POLL_INTERVAL_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S, RESEND_TIMEOUT_S
 
 _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
 _MAX_INTERVAL_FACTOR = 5
+_MAX_EARLY_INTERVAL_FACTOR = 3  # two silent nodes in a row fit into the lifetime of a start proof
 _COMPARISON_INTERVAL_FACTOR = 2  # two transfers may share the uplink, which costs half of that time
 _SEARCH_POLICY = FailoverPolicy(  # a further node is probed after four stall timeouts
     stall_timeout_s=timing.MIN_PROBE_INTERVAL_S / 16,
@@ -40,9 +37,7 @@ _SEARCH_POLICY = FailoverPolicy(  # a further node is probed after four stall ti
     is_urgent=True,
 )
 _MAX_FAST_ROTATION_COUNT = 4
-_MAX_DOUBLING_COUNT = 3
-_MAX_REDIRECT_COUNT = 4
-_MAX_ONE_FLIGHT_SIZE = 2**17  # such an update arrives before a node could redirect it
+_MAX_IMMEDIATE_TRANSFER_COUNT = 4
 _MAX_CORRUPTION_COUNT = 2
 _CORRUPTION_CODES = (ErrorCode.REVEAL_MISMATCH, ErrorCode.MALFORMED)
 
@@ -63,8 +58,9 @@ class RevealUpload(RevealSender):
         send_by_s: float = -math.inf,
         deadline_s: float = math.inf,
         report_node: Callable[[str], None] = lambda name: None,
+        commit_receipt: Signed[Receipt] | None = None,
     ) -> None:
-        super().__init__(transport, message, data, send_by_s, deadline_s)
+        super().__init__(transport, message, data, send_by_s, deadline_s, commit_receipt)
         self.last_refusal: Refusal | None = None  # the latest that led to a retry
         self.receipt_node = ""  # the node that returned the receipt
         self._report_node = report_node
@@ -73,12 +69,9 @@ class RevealUpload(RevealSender):
             or transport.health.sort_nodes(transport.placement.rank_nodes(message.body.digest))
         )
         self._transfers: dict[asyncio.Task[Signed[Receipt]], Transfer] = {}
-        self._timely_transfers = deque[Transfer](maxlen=MAX_TRACE_LENGTH)  # they may have a stamp
+        self._history = deque[Transfer](maxlen=MAX_TRACE_LENGTH)  # they may have a stamp or a proof
         self._transfer_count = self._corruption_count = 0
-        self._connection_error_count = self._duplicate_count = self._disconnected_count = 0
-        self._redirecting_name = ""  # the first node that was overloaded; its connection is open
-        self._may_redirect = True
-        self._next_duplicate_s = -math.inf  # the earliest time for an optional one
+        self._connection_error_count = self._disconnected_count = 0
         self._comparisons: set[str | None] = set()  # their causes: a node without the log, or None
 
     async def obtain_receipt(self) -> Signed[Receipt]:
@@ -93,7 +86,7 @@ class RevealUpload(RevealSender):
                         return receipt
                 if monitor.done() or not self._transfers:
                     cancel_task(monitor)
-                    if (retry_count := self._transfer_count - _MAX_REDIRECT_COUNT) > 0:
+                    if (retry_count := self._transfer_count - _MAX_IMMEDIATE_TRANSFER_COUNT) > 0:
                         await asyncio.sleep(compute_backoff_s(retry_count))
                     self._start_transfer()
                     monitor = asyncio.create_task(self._wait_for_replacement())
@@ -114,39 +107,23 @@ class RevealUpload(RevealSender):
         self._report_node(transfer.name)
         is_duplicate = any(other.is_complete for other in self._transfers.values())
         self._transfer_count += not is_duplicate
-        count, query = self._transfer_count, ""
-        is_optional = is_duplicate and not any(map(self._is_at_risk, self._transfers.values()))
-        self._duplicate_count += is_duplicate
-        if is_optional:  # it only saves time, and would cost time if all nodes lag
-            query = "may_redirect=true&is_optional=true"
-            delay_s = timing.MIN_PROBE_INTERVAL_S * 2 ** min(
-                self._duplicate_count - 1, _MAX_DOUBLING_COUNT
-            )
-            self._next_duplicate_s = transfer.start_s + delay_s
-        elif is_duplicate and self._duplicate_count == 1:  # a second one must be accepted
-            query = f"may_redirect=true&max_backlog_ms={MAX_DUPLICATE_BACKLOG_MS}"
-        elif not is_duplicate and self._allows_redirect(transfer):
-            query = "may_redirect=true"
-            # On a congested network, each move can take half of the time for a failover.
-            if (
-                self._deadline_s - transfer.start_s
-                > count * (self._deadline_s - self._send_by_s) / 2
-            ):
-                query += f"&max_backlog_ms={count * MAX_BACKLOG_MS}"
-        if others := [item for item in self._timely_transfers if item.name != transfer.name]:
-            previous = max(others, key=lambda item: (item.is_complete, item.sent_size))
-            query = "&".join(filter(None, [query, urlencode({"previous_node": previous.name})]))
-        if transfer.start_s <= self._deadline_s:
-            self._timely_transfers.append(transfer)
-        self._transfers[asyncio.create_task(self._send_data(transfer, query))] = transfer
+        query = self._build_query(transfer.name)
+        if transfer.start_s <= self._deadline_s or "start_proof" in query:
+            self._history.append(transfer)
+        task = asyncio.create_task(self._send_data(transfer, urlencode(query)))
+        self._transfers[task] = transfer
 
-    def _allows_redirect(self, transfer: Transfer) -> bool:
-        """A redirect leaves no stamp, and in an overload the next handshake can take seconds."""
-        is_urgent = -math.inf < self._send_by_s <= transfer.start_s
-        if is_urgent and len(self._data) <= _MAX_ONE_FLIGHT_SIZE:
-            return False
-        max_count = min(_MAX_REDIRECT_COUNT, len(self._names) - 1)
-        return self._may_redirect and self._transfer_count <= max_count
+    def _build_query(self, name: str) -> dict[str, str]:
+        """Return what the node `name` needs to credit the earlier transfers."""
+        query, oldest_s = {}, time.monotonic() - ABANDON_TIMEOUT_S
+        if others := [item for item in self._history if item.name != name]:
+            previous = max(others, key=lambda item: (item.is_complete, item.sent_size))
+            query["previous_node"] = previous.name
+        if proven := [
+            item for item in self._history if item.start_proof and item.proof_s > oldest_s
+        ]:
+            query["start_proof"] = max(proven, key=lambda item: item.proof_s).start_proof
+        return query
 
     def _finish_transfer(self, task: asyncio.Task[Signed[Receipt]]) -> Signed[Receipt] | None:
         name = self._transfers.pop(task).name
@@ -158,8 +135,6 @@ class RevealUpload(RevealSender):
                 self._corruption_count += 1  # the bytes may have changed in transit
             elif not error.code.is_retryable and error.code is not ErrorCode.NOT_FOUND:
                 raise
-            if error.code is ErrorCode.OVERLOADED:
-                self._redirecting_name = self._redirecting_name or name
             self.last_refusal = error.refusal
             self._record_event(name, error.code)
         except REQUEST_ERRORS as error:
@@ -179,34 +154,17 @@ class RevealUpload(RevealSender):
             self._names.appendleft(name)
 
     async def _wait_for_replacement(self) -> None:
-        """Wait for a further fault, and then for a node that answers, which becomes the next.
-
-        If a redirect has led to no connection, the next is the overloaded node.
-        """
+        """Wait for a further fault, and then for a node that answers, which becomes the next."""
 
         async def reach_node(request: NodeRequest) -> str:
             await self._fetch_state(request.name)
             return request.name
 
-        if self._redirecting_name and self._may_redirect and not await self._wait_for_connection():
-            self._may_redirect = False
-            self._names.rotate(-self._names.index(self._redirecting_name))
-            return
         await self._wait_for_fault()
         search = FailoverOperation(self._names, reach_node, _SEARCH_POLICY, NodeHealth())
         with contextlib.suppress(RefusedError):  # the transfer reports it
             name, *_ = await search.collect_results("the reveal")
             self._names.rotate(-self._names.index(name))
-
-    async def _wait_for_connection(self) -> bool:
-        """Return whether a transfer sends bytes within a third of the time until the deadline."""
-        timeout_s = min((self._deadline_s - time.monotonic()) / 3, RESEND_TIMEOUT_S)
-        end_s = time.monotonic() + max(timeout_s, STALL_TIMEOUT_S)
-        while not any(transfer.sent_size for transfer in self._transfers.values()):
-            if time.monotonic() > end_s:
-                return False
-            await asyncio.sleep(POLL_INTERVAL_S)
-        return True
 
     async def _wait_for_fault(self) -> None:
         """Return when another node should be tried. Of several transfers, keep the best."""
@@ -233,10 +191,13 @@ class RevealUpload(RevealSender):
                 tasks.pop(ends_s.index(end_s))
             else:  # a slow node fails a probe like a dead one, so two stay: the newer at a tie
                 tasks = sorted(tasks, key=lambda task: self._transfers[task].sent_size)[:-2]
+            is_safe = end_s < math.inf and best.start_proof and not best.is_silent
             for task in tasks:
                 transfer = self._transfers[task]
-                if not (transfer.is_complete or self._is_irreplaceable(transfer)):
+                if not transfer.is_complete and (is_safe or not self._is_irreplaceable(transfer)):
                     cancel_task(task)
+                    if end_s < math.inf:
+                        transfer.start_proof = ""  # that of `best` counts
                     body = self._transfers.pop(task).body
                     if body and end_s < math.inf and not best.is_complete:  # it needs the uplink
                         body.abort_connection()
@@ -281,13 +242,14 @@ class RevealUpload(RevealSender):
         transfer.is_complete = bool(
             state and state.is_connected and state.offset == len(self._data)
         )
-        if state and state.is_active and state.offset < len(self._data):
+        if state and state.is_active:
             transfer.allowance_s = time.monotonic() if state.has_allowance else -math.inf
-        # A move would forfeit the allowance, and congestion also stalls transfers and fails probes.
-        if self._has_allowance(transfer) and (state is None or state.is_active):
-            return transfer.start_s
-        if state is None:
-            return math.inf
+        if state is None:  # a full link also fails probes
+            return transfer.start_s if self._has_allowance(transfer, RESEND_TIMEOUT_S) else math.inf
+        transfer.lacks_log = not state.is_connected and await self._lacks_log_alone(transfer.name)
+        if state.has_allowance and state.is_active:
+            return math.inf if transfer.lacks_log else transfer.start_s
+        self._may_queue &= bool(transfer.sent_size or state.is_active)
         # A buffering proxy passes the request on only when it has the whole body.
         size, now_s = state.offset if state.is_active else transfer.sent_size, time.monotonic()
         has_progressed, transfer.probed_size = size > transfer.probed_size, size
@@ -299,28 +261,29 @@ class RevealUpload(RevealSender):
         elif transfer.resumption and (new_size := size - transfer.resumption[1]) > 0:
             remaining_s = (now_s - transfer.resumption[0]) * (len(self._data) - size) / new_size
             duration_s = min(duration_s, now_s - transfer.start_s + remaining_s)
-        transfer.lacks_log = not state.is_connected and await self._is_next_node_connected()
         if transfer.lacks_log:
             # The node may reconnect, so an advancing upload stays unless another is surely timely.
             is_replaceable = now_s + duration_s + self._get_probe_interval_s() < self._deadline_s
             if is_replaceable or not has_progressed or size == len(self._data):
                 return math.inf
             return max(transfer.start_s + duration_s, self._deadline_s)
-        if has_progressed and state.backlog_ms <= MAX_BACKLOG_MS:
+        if has_progressed:
             return transfer.start_s + duration_s
-        is_due = now_s >= max(self._send_by_s, self._next_duplicate_s)
-        is_overdue = self._is_at_risk(transfer) or (state.backlog_ms > MAX_BACKLOG_MS and is_due)
         is_only_copy = sum(item.is_complete for item in self._transfers.values()) == 1
-        is_overdue &= state.is_connected and is_only_copy and not state.is_copied
+        is_overdue = self._is_at_risk(transfer) and is_only_copy
+        is_overdue &= state.is_connected and not state.is_copied
         if state.offset < len(self._data) or is_overdue:
             return math.inf
         return transfer.start_s
 
-    async def _is_next_node_connected(self) -> bool:
+    async def _lacks_log_alone(self, name: str) -> bool:
         """An outage of the log affects every node, so a second upload would not help."""
+        if self._names[0] == name:
+            self._names.rotate(-1)
         state = await self._probe_node(self._names[0])
-        if state is not None and state.is_connected:
-            return True
+        if state is not None and state.is_connected:  # the outage may have ended meanwhile
+            state = await self._probe_node(name)
+            return not (state and state.is_connected)
         self._disconnected_count = count = self._disconnected_count + 1
         if count <= _MAX_FAST_ROTATION_COUNT or count.bit_count() == 1:  # each costs a handshake
             self._names.rotate(-1)
@@ -328,6 +291,7 @@ class RevealUpload(RevealSender):
 
     def _get_probe_interval_s(self) -> float:
         interval_s = (self._send_by_s - time.monotonic()) / _INTERVALS_UNTIL_SEND_BY
+        interval_s = min(interval_s, _MAX_EARLY_INTERVAL_FACTOR * timing.MIN_PROBE_INTERVAL_S)
         if len(self._transfers) > 1:
             interval_s = min(interval_s, _COMPARISON_INTERVAL_FACTOR * timing.MIN_PROBE_INTERVAL_S)
         slow_count = self._transfer_count - self._connection_error_count - 1

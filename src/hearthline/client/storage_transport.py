@@ -36,6 +36,7 @@ ResultT = TypeVar("ResultT")
 BodyReader = Callable[[aiohttp.ClientResponse], Awaitable[bytes]]
 
 MESSAGE_HEADER = "Hearthline-Message"
+RECEIPT_HEADER = "Hearthline-Receipt"  # of the commit; a node then needs no log to take its reveal
 NODE_HEADER = "Hearthline-Node"  # the node for which a request with the peer token is meant
 HEALTH_DETAILS_PATH = "/healthz/details"  # the fields of `/healthz`, even if the disk is faulty
 CHUNK_SIZE = 2**19

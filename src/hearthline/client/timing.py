@@ -22,8 +22,6 @@ REVEAL_BATCH_INTERVAL_S = 0.15  # between the calls in which a storage node logs
 
 # Uploads
 MIN_PROBE_INTERVAL_S = 1.0  # of a reveal; two silent nodes in a row fit into `failover_ms`
-MAX_BACKLOG_MS = 1000  # times the number of the transfer; the round waits for its busiest node
-MAX_DUPLICATE_BACKLOG_MS = 300  # a second copy of a complete upload must not add to an overload
 MIN_UPLINK_PROBE_S = 2.0  # latency, slow start and bursts distort a shorter transfer
 
 _MIN_TIMEOUT_SCALE = 0.25  # leaves time for a round trip between continents

@@ -96,12 +96,6 @@ _STORAGE_OPERATIONS = (
         Signed[Receipt],
         {
             "offset": Count,
-            "may_redirect": Annotated[
-                bool, Meta(description="Lets a busy node answer `overloaded`.")
-            ],
-            "is_optional": Annotated[
-                bool, msgspec.Meta(description="Asks for `overloaded` unless the node is idle.")
-            ],
             "report_ms": Annotated[
                 Count,
                 msgspec.Meta(
@@ -109,8 +103,8 @@ _STORAGE_OPERATIONS = (
                     " with a line `{state}` per interval, and last `{receipt}` or `{refusal}`."
                 ),
             ],
-            "max_backlog_ms": Annotated[
-                Count, Meta(description="Asks for `overloaded` if earlier copies take longer.")
+            "start_proof": Annotated[
+                str, Meta(description="From the state at a failed node; the lost time is credited.")
             ],
             "previous_node": Annotated[
                 str, Meta(description="A node that got the same reveal; its arrival time counts.")

@@ -19,6 +19,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.placement import Placement
 from hearthline.protocol.records import Phase
+from hearthline.timing import MIN_RETRY_DELAY_S
 
 PROBE_TIMEOUT = aiohttp.ClientTimeout(total=2 * PROBE_INTERVAL_S)
 MAX_CONCURRENT_PROBES = 8  # over HTTP; all nodes look silent when the coordinators are overloaded
@@ -30,22 +31,30 @@ async def probe_silent_nodes(coordinator: Coordinator) -> None:
     replica, http_slots = coordinator.replica, asyncio.Semaphore(MAX_CONCURRENT_PROBES)
     probes: dict[str, asyncio.Task[None]] = {}
 
-    async def probe_node(node: StorageNode) -> None:
+    async def probe_node(node: StorageNode, start_ms: int) -> None:
         if await has_node_stopped(coordinator.peers.session, node.url, http_slots):
             with suppress(HearthlineError):
-                await coordinator.writer.propose_entries([StorageStopped(node.name)])
+                await coordinator.writer.propose_entries([StorageStopped(node.name, start_ms)])
 
+    delay_s = PROBE_INTERVAL_S
     async with asyncio.TaskGroup() as tasks:
         while True:
-            await asyncio.sleep(PROBE_INTERVAL_S)
-            if replica.writer != coordinator.name or replica.get_status().phase is not Phase.REVEAL:
+            await asyncio.sleep(delay_s)
+            status, delay_s = replica.get_status(), PROBE_INTERVAL_S
+            if replica.writer != coordinator.name or status.phase is not Phase.REVEAL:
                 continue
+            # A node may have returned since an earlier probe, so the seal needs a later one.
+            now_ms, deadline_ms = status.now_ms, status.reveal_deadline_ms
+            if now_ms < deadline_ms:
+                delay_s = min(delay_s, (deadline_ms - now_ms) / 1000 + MIN_RETRY_DELAY_S)
             pool, timeout_ms = replica.machine.pool, replica.machine.parameters.storage_timeout_ms
             probes = {name: probe for name, probe in probes.items() if not probe.done()}
             names = set(pool.storage_health.get_down_nodes(timeout_ms // 3)) - probes.keys()
             for node in pool.storage_nodes:
-                if node.name in names and not pool.storage_health.nodes[node.name].is_stopped:
-                    probes[node.name] = tasks.create_task(probe_node(node))
+                health = pool.storage_health.nodes[node.name]
+                is_outdated = health.probed_ms < deadline_ms <= now_ms
+                if node.name in names and (is_outdated or not health.is_stopped):
+                    probes[node.name] = tasks.create_task(probe_node(node, now_ms))
 
 
 async def has_node_stopped(

@@ -76,11 +76,13 @@ class HeartbeatEntry(LogEntry, frozen=True, omit_defaults=True):
     drained_ms: Count
     has_lost_uploads: bool = False  # since its last acknowledged heartbeat: a restart or disk fault
     round_number: Count = 0  # the latest that the node has seen or stores blobs of
-    pending_keys: tuple[PublicKey, ...] = ()  # of complete, timely reveals
+    pending_keys: tuple[PublicKey, ...] = ()  # of reveals that are or may become timely
     interruptions: tuple[Interval, ...] = ()  # in which it could not receive; until acknowledged
     acknowledged_ms: Count | None = None  # the pool time of its last acknowledged heartbeat
     sent_ms: Count = 0  # by its clock, which runs on while no coordinator does
-    reconnected_ms: Count = 0  # the end of its latest cut that was over before the reveals' send-by
+    early_cut: Interval | None = None  # its latest cut that was over before the reveals' send-by
+    has_delayed_uploads: bool = False  # incomplete ones that may end past the deadline
+    has_delayed_reveals: bool = False  # complete, timely ones that it has not logged for long
 
 
 class SlowLinksEntry(LogEntry, frozen=True):
@@ -104,6 +106,7 @@ class StorageStopped(LogEntry, frozen=True):
     """A coordinator found that the port of storage node `node` accepts no connection."""
 
     node: str
+    probed_ms: Count = 0  # the pool time before the first attempt
 
 
 class ValidatorsOffline(LogEntry, frozen=True):

@@ -1,127 +1,328 @@
 """The time past the reveal deadline that a node allows an upload which storage itself delayed.
 
-Like `closing`, this has no I/O and no clock. See journal/upload-allowances.md.
+Each upload has a clock, which stops while the node makes it wait, while it shares a full link, and
+for the time that it lost on a failed node. Like `closing`, this has no I/O, and every time is an
+argument in pool time. See journal/upload-clocks.md.
 """
 
 import math
-from collections.abc import Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.entries import Interval
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.rounds.windows import MAX_ALLOWANCE_MS, compute_retry_margin_ms
-from hearthline.timing import REQUEST_TIMEOUT_S
+from hearthline.protocol.rounds.windows import compute_allowance_limit_ms, compute_retry_margin_ms
+from hearthline.timing import ABANDON_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 UploadKey = tuple[int, PublicKey]  # round number and worker
 
-_MAX_PROBE_ADVANTAGE = 8  # a short probe can get this many times the rate of a long transfer
+FULL_LINK_SHARE = 0.8  # of `storage_bytes_per_s`
+MIN_DELAY_MS = 1000  # a shorter one fits into the retry margin, even after a move
+
+_IDLE_LINK_SHARE = 0.6  # a full link counts as such until its rate falls below this share
+_RATE_WINDOW_MS = 500
+_MAX_RATE_RATIO = 8  # of the fastest flow on a full link to the slowest
+_COPY_FLOW_COUNT = 4  # that share the link with the uploads
+_MAX_TICK_GAP_MS = 200  # the process was stalled for the rest of a longer one
 
 
 class UploadTick(NamedTuple):
-    """One reading of a node's incomplete uploads, and of the faults that delay them."""
+    """One reading of the faults that delay a node's uploads."""
 
-    sizes: Mapping[UploadKey, int]  # the received bytes of each
     grace_ms: int = 0  # `Status.upload_grace_ms`
-    link_bytes_per_s: float = math.inf  # of a probe, while most storage hosts are congested
+    link_bytes_per_s: float = math.inf  # of a probe, while that shows a full link
+    has_log: bool = True  # without it, no upload can be checked, so the bytes of all count
+
+
+class UploadStart(NamedTuple):
+    """An upload would be timely if it were repeated from `start_ms`. It was so at `issued_ms`."""
+
+    start_ms: int
+    issued_ms: int
 
 
 @dataclass
-class _Progress:
-    start_ms: int  # pool time
-    start_paused_ms: float  # `_paused_ms` at that time
-    advanced_ms: float  # when `size` last grew, on the clock that pauses
-    size: int = 0
-    is_advancing: bool = True
+class _Clock:
+    total_size: int
+    start_ms: int  # at this node
+    advanced_ms: int  # when `size` last grew, or the node last made it wait
+    size: int = 0  # the greatest over all restarts, so that repeated bytes earn nothing
+    is_checked: bool = False  # it matches a commitment
+    has_asked: bool = False  # it has waited for `100 Continue`
+    is_queued: bool = False  # it does so now
+    wait_start_ms: int | None = None  # while the node makes it wait
+    arrival_ms: int | None = None  # of the last byte
+    delay_ms: float = 0.0  # for which the clock has stopped at this node
+    moved_ms: int = 0  # lost on a failed node
+    claimed_ms: int = 0  # the same, until that failure is confirmed or refuted
+    unearned_ms: float = 0.0  # of a full link, for which its bytes do not account yet
+    earned_ms: float = 0.0  # the further time that its bytes account for
+    idle_ms: float = 0.0  # since `advanced_ms`, without the time of a full link
+    gap_ms: Interval = (0, 0)  # its latest long time without a byte
+    stall_ms: float = 0.0  # of this process, since `advanced_ms`
 
 
 class UploadAllowances:
-    """Only an upload that was sent by send-by, and still advances, has an allowance.
+    """An upload is timely if its start plus its own sending time is within the deadline.
 
-    It is the pool's grace after a cut, plus the time for which this node's link was the bottleneck.
-    That is so only while new bytes arrive about as fast as a probe does, so a trickle or a
-    repeated upload earns none.
+    Time on a full link is not its own only as far as its bytes keep pace with the other flows, so
+    a trickle, a withheld byte or a repeated upload earns nothing.
     """
 
     def __init__(self) -> None:
-        self._uploads: dict[UploadKey, _Progress] = {}
-        self._now_ms = self._deadline_ms = self._last_start_ms = self._grace_ms = 0
-        self._paused_ms = 0.0  # the total time for which the link was the bottleneck
-        self._earned_ms = 0.0  # the further time that the received bytes account for
+        self.is_link_full = False
+        self.is_probed_full = False  # it is so by probes, at a rate below the declared one
+        self._bytes_per_s = 0.0  # a moving average of the bytes that are new and valid
+        self._clocks: dict[UploadKey, _Clock] = {}  # of the latest round, until the seal
+        self._open_clocks: dict[UploadKey, _Clock] = {}
+        self._parameters = Parameters()
+        self._now_ms = self._deadline_ms = self._grace_ms = 0
+        self._has_log = True
         self._received_size = 0  # since the last tick
-        self._is_congested = False
-        self._round_number = 0
-        self._max_sizes: dict[PublicKey, int] = {}  # of that round's uploads, over all restarts
+        self._probed_ms = 0.0  # the further time for which those bytes fill a probed link
+        self._ms_per_byte = 0.0  # that an upload earns, by the latest tick with a full link
+
+    def open_upload(self, key: UploadKey, total_size: int, arrival_ms: int) -> None:
+        """Start the clock of `key` at the arrival of its request, unless it has one."""
+        clock = self._clocks.get(key)
+        if clock is None or clock.total_size != total_size:
+            clock = self._clocks[key] = _Clock(total_size, arrival_ms, arrival_ms)
+        clock.arrival_ms, self._open_clocks[key] = None, clock
+
+    def confirm_upload(self, key: UploadKey) -> None:
+        """Note that `key` matches a commitment."""
+        if (clock := self._clocks.get(key)) and not clock.is_checked:
+            clock.is_checked = True
+            self._received_size += clock.size * self._has_log
+
+    def close_upload(self, key: UploadKey) -> None:
+        """Note that `key` is discarded or decided. A repetition of a valid one keeps its clock."""
+        self.cancel_wait(key)
+        self._open_clocks.pop(key, None)
+        if (clock := self._clocks.get(key)) and not clock.is_checked:
+            del self._clocks[key]
+
+    def clear_uploads(self, round_number: int) -> None:
+        """Forget the clocks of the rounds up to `round_number`, which are sealed."""
+        for clocks in (self._clocks, self._open_clocks):
+            for key in [key for key in clocks if key[0] <= round_number]:
+                del clocks[key]
+
+    def start_wait(self, key: UploadKey, time_ms: int, has_asked: bool = False) -> None:
+        """Stop the clock of `key`, whose sender cannot send until the node lets it."""
+        if clock := self._open_clocks.get(key):
+            self._check_idle_time(clock, time_ms)
+            clock.is_queued = has_asked
+            clock.has_asked |= has_asked and not clock.size
+            if clock.wait_start_ms is None:
+                clock.wait_start_ms = max(time_ms, clock.advanced_ms)
+
+    def finish_wait(self, key: UploadKey, time_ms: int) -> None:
+        """Let the clock of `key` run again."""
+        if (clock := self._clocks.get(key)) and clock.wait_start_ms is not None:
+            clock.delay_ms += max(0, time_ms - clock.wait_start_ms)
+            clock.advanced_ms = max(clock.advanced_ms, time_ms)
+            clock.wait_start_ms, clock.stall_ms, clock.is_queued = None, 0.0, False
+
+    def cancel_wait(self, key: UploadKey) -> None:
+        """Let the clock of `key` run as if it had not stopped: its sender was free to send."""
+        if (clock := self._clocks.get(key)) and clock.is_queued:  # it was not
+            self.finish_wait(key, self._now_ms)
+        elif clock:
+            clock.wait_start_ms = None
 
     def record_bytes(self, size: int) -> None:
         """Note that `size` bytes of a copy or a sum have arrived."""
         self._received_size += size
 
-    def record_progress(self, key: UploadKey, size: int) -> None:
-        """Note that the node has `size` bytes of the upload `key`, which matches a commitment."""
-        round_number, worker = key
-        if round_number > self._round_number:
-            self._round_number, self._max_sizes = round_number, {}
-        if (new_size := size - self._max_sizes.get(worker, 0)) > 0:
-            self._max_sizes[worker] = size
-            self._received_size += new_size
+    def record_progress(
+        self, key: UploadKey, size: int, arrival_ms: int, is_buffer_full: bool = False
+    ) -> None:
+        """Note that the node has `size` bytes of `key`.
+
+        With `is_buffer_full`, the last of them had filled the socket, so a stall of this process
+        has stopped the sender.
+        """
+        if not (clock := self._open_clocks.get(key)):
+            return
+        if is_buffer_full and clock.wait_start_ms is None:
+            stall_ms = arrival_ms - max(self._now_ms, clock.advanced_ms) - _MAX_TICK_GAP_MS
+            clock.delay_ms += clock.stall_ms + max(0, stall_ms)
+            clock.stall_ms = 0.0
+        self.finish_wait(key, arrival_ms)
+        self._check_idle_time(clock, arrival_ms)
+        if (new_size := size - clock.size) > 0:
+            self._received_size += new_size * (clock.is_checked or not self._has_log)
+            if arrival_ms - clock.advanced_ms > MIN_DELAY_MS:
+                clock.gap_ms = (clock.advanced_ms, arrival_ms)
+            clock.size, clock.advanced_ms = size, max(clock.advanced_ms, arrival_ms)
+            clock.earned_ms += new_size * self._ms_per_byte
+            clock.idle_ms = clock.stall_ms = 0.0
+            self._settle_time(clock)
+
+    def record_cut(self, start_ms: int, end_ms: int) -> None:
+        """Credit a cut of this node from a running log to the uploads that stopped with it."""
+        for clock in self._open_clocks.values():
+            has_resumed = clock.gap_ms[1] > start_ms
+            first_ms, last_ms = clock.gap_ms if has_resumed else (clock.advanced_ms, end_ms)
+            if abs(first_ms - start_ms) <= MIN_DELAY_MS and clock.wait_start_ms is None:
+                clock.delay_ms += max(0, min(last_ms, end_ms) - max(first_ms, start_ms))
+
+    def claim_start(self, key: UploadKey, start: UploadStart) -> bool:
+        """Return whether `start`, from another node, would add to the allowance of `key`.
+
+        If so, the upload counts as pending until `decide_claim`.
+        """
+        if not (clock := self._open_clocks.get(key)) or clock.claimed_ms:
+            return False
+        is_recent = clock.start_ms - start.issued_ms <= 1000 * ABANDON_TIMEOUT_S
+        if is_recent and (lost_ms := clock.start_ms - start.start_ms) > clock.moved_ms:
+            clock.claimed_ms = lost_ms
+        return bool(clock.claimed_ms)
+
+    def decide_claim(self, key: UploadKey, has_node_failed: bool) -> None:
+        """Credit the time of `claim_start` if its node has failed."""
+        if clock := self._clocks.get(key):
+            clock.moved_ms = max(clock.moved_ms, clock.claimed_ms * has_node_failed)
+            clock.claimed_ms = 0
+
+    def get_start(self, key: UploadKey, now_ms: int) -> UploadStart | None:
+        """Return what another node may credit if this one fails, if `key` is timely at its pace."""
+        if not (clock := self._clocks.get(key)) or clock.claimed_ms:
+            return None
+        start_ms = clock.start_ms - clock.moved_ms
+        if clock.arrival_ms is not None:
+            is_timely = self.get_stamp_ms(key, clock.arrival_ms) <= self._deadline_ms
+            return UploadStart(start_ms, now_ms) if is_timely else None
+        own_ms = now_ms - clock.start_ms - self._get_delay_ms(clock, now_ms) - clock.unearned_ms
+        available_ms = self._deadline_ms + self._grace_ms - start_ms
+        if own_ms > MIN_DELAY_MS:  # the rate of a younger one is not known
+            own_ms *= clock.total_size / max(1, clock.size)
+        is_advancing = clock.idle_ms <= MIN_DELAY_MS
+        return UploadStart(start_ms, now_ms) if is_advancing and own_ms <= available_ms else None
 
     def has_allowance(self, key: UploadKey) -> bool:
-        """Return whether the upload `key` earns an allowance here, which a move would forfeit."""
-        upload = self._uploads.get(key)
-        if not upload or not (self._is_congested or self._grace_ms or self._get_delay_ms(upload)):
-            return False
-        return upload.is_advancing and self._is_allowed(key, self._now_ms)
+        """Return whether the clock of `key` stops here, so that another node would not help."""
+        if not (clock := self._open_clocks.get(key)):
+            return self.is_link_full and key in self._clocks
+        is_delayed = self._get_delay_ms(clock, self._now_ms) + clock.moved_ms >= MIN_DELAY_MS
+        is_delayed |= self.is_link_full or clock.wait_start_ms is not None or self._grace_ms > 0
+        return is_delayed and self._is_pending(clock) and not self._is_idle(clock)
+
+    def has_delayed_uploads(self) -> bool:
+        """Return whether an incomplete upload may end well past the deadline."""
+        return any(
+            self._get_delay_ms(clock, self._now_ms) + clock.moved_ms >= MIN_DELAY_MS
+            and self._is_pending(clock)
+            for clock in self._open_clocks.values()
+        )
 
     def process_tick(
         self, tick: UploadTick, now_ms: int, deadline_ms: int, parameters: Parameters
     ) -> None:
-        """An upload loses its allowance after `storage_timeout_ms` without a byte or a pause.
-
-        One that the link has delayed may be in a retransmission backoff of that length. Its timeout
-        grows by up to `REQUEST_TIMEOUT_S`, after which its client resumes on a new connection.
-        """
-        timeout_ms = parameters.storage_timeout_ms
-        # Half of the retry margin is for a connection on a full link, or for a move to this node.
-        margin_ms = compute_retry_margin_ms(parameters, parameters.reveal_window_ms)
-        self._last_start_ms = deadline_ms - margin_ms // 2
+        """Account for the time since the previous tick."""
         elapsed_ms, self._now_ms = max(0, now_ms - self._now_ms), now_ms
-        self._deadline_ms, self._grace_ms = deadline_ms, tick.grace_ms
-        size, self._received_size = self._received_size, 0
-        self._is_congested = tick.link_bytes_per_s < math.inf
-        self._earned_ms += 1000 * _MAX_PROBE_ADVANTAGE * size / tick.link_bytes_per_s
-        paused_ms = min(elapsed_ms, self._earned_ms) * self._is_congested
-        self._paused_ms += paused_ms
-        self._earned_ms = min(self._earned_ms - paused_ms, timeout_ms)
-        previous, self._uploads, clock_ms = self._uploads, {}, now_ms - self._paused_ms
-        for key, size in tick.sizes.items():
-            upload = previous.get(key)
-            if upload:
-                upload.advanced_ms = upload.advanced_ms if size == upload.size else clock_ms
-                backoff_ms = min(self._get_delay_ms(upload), 1000 * REQUEST_TIMEOUT_S)
-                upload.is_advancing = clock_ms - upload.advanced_ms <= timeout_ms + backoff_ms
-            if not upload or (now_ms > deadline_ms and not upload.is_advancing):
-                upload = _Progress(now_ms, self._paused_ms, clock_ms)
-            upload.size, self._uploads[key] = size, upload
+        self._deadline_ms, self._grace_ms, self._parameters = deadline_ms, tick.grace_ms, parameters
+        self._has_log = tick.has_log
+        full_ms = self._measure_full_time_ms(elapsed_ms, tick.link_bytes_per_s)
+        clocks = [clock for clock in self._open_clocks.values() if clock.wait_start_ms is None]
+        if self.is_link_full:
+            flow_count = len(clocks) + _COPY_FLOW_COUNT
+            self._ms_per_byte = 1000 * _MAX_RATE_RATIO * flow_count / max(1.0, self._bytes_per_s)
+        for clock in clocks:
+            running_ms = min(elapsed_ms, max(0, now_ms - clock.start_ms))
+            silent_ms = min(running_ms, max(0, now_ms - clock.advanced_ms))
+            stall_ms = max(0, silent_ms - _MAX_TICK_GAP_MS)
+            clock.stall_ms += stall_ms
+            clock.idle_ms += max(0, silent_ms - stall_ms - full_ms)
+            clock.unearned_ms += min(full_ms, running_ms - stall_ms)
+            self._settle_time(clock)
+            self._check_idle_time(clock, now_ms)
 
     def list_pending_uploads(self) -> list[UploadKey]:
-        """Return the incomplete uploads that can still be timely, once the deadline has passed."""
+        """Return the uploads that can still become timely, once the deadline has passed."""
         if self._now_ms <= self._deadline_ms:
             return []
-        return [key for key in self._uploads if self._is_allowed(key, self._now_ms)]
+        return [
+            key
+            for key, clock in self._clocks.items()
+            if clock.claimed_ms or (key in self._open_clocks and self._is_pending(clock))
+        ]
 
-    def stamp_reveal(self, key: UploadKey, arrival_ms: int) -> int:
+    def finish_upload(self, key: UploadKey, arrival_ms: int) -> None:
+        """Note that the last byte of `key` arrived at `arrival_ms`."""
+        if clock := self._open_clocks.pop(key, None):
+            clock.arrival_ms = arrival_ms
+
+    def get_stamp_ms(self, key: UploadKey, arrival_ms: int) -> int:
         """Return the stamp of a complete upload: the deadline, if it arrived in its allowance."""
-        is_allowed = key in self._uploads and self._is_allowed(key, arrival_ms)
-        return min(arrival_ms, self._deadline_ms) if is_allowed else arrival_ms
+        if arrival_ms <= self._deadline_ms or not (clock := self._clocks.get(key)):
+            return arrival_ms
+        # One that was absent for most of the link's full time did not need the rest either.
+        delay_ms = clock.delay_ms * (clock.unearned_ms <= 2 * clock.delay_ms)
+        is_allowed = arrival_ms <= self._compute_expiry_ms(clock, delay_ms)
+        return self._deadline_ms if is_allowed else arrival_ms
 
-    def _get_delay_ms(self, upload: _Progress) -> float:
-        """Return for how long the link has been the bottleneck since `upload` began."""
-        return self._paused_ms - upload.start_paused_ms
+    def _measure_full_time_ms(self, elapsed_ms: int, probe_bytes_per_s: float) -> float:
+        """Return for how much of `elapsed_ms` valid bytes have filled the link."""
+        if not elapsed_ms:
+            return 0.0
+        size, self._received_size = self._received_size, 0
+        weight = math.exp(-elapsed_ms / _RATE_WINDOW_MS)
+        self._bytes_per_s = weight * self._bytes_per_s + (1 - weight) * 1000 * size / elapsed_ms
+        min_share = _IDLE_LINK_SHARE if self.is_link_full else FULL_LINK_SHARE
+        is_busy = self._bytes_per_s >= min_share * self._parameters.storage_bytes_per_s
+        self._probed_ms += 1000 * _MAX_RATE_RATIO * size / probe_bytes_per_s
+        probed_ms = min(elapsed_ms, self._probed_ms) * (probe_bytes_per_s < math.inf)
+        self._probed_ms = min(self._probed_ms - probed_ms, self._parameters.storage_timeout_ms)
+        self.is_link_full = is_busy or probed_ms > 0
+        self.is_probed_full = not is_busy and probed_ms == elapsed_ms
+        return elapsed_ms if is_busy else probed_ms
 
-    def _is_allowed(self, key: UploadKey, time_ms: int) -> bool:
-        upload = self._uploads[key]
-        allowance_ms = self._grace_ms + min(self._get_delay_ms(upload), MAX_ALLOWANCE_MS)
-        return (
-            upload.start_ms <= self._last_start_ms and time_ms <= self._deadline_ms + allowance_ms
+    def _settle_time(self, clock: _Clock) -> None:
+        settled_ms = min(clock.earned_ms, clock.unearned_ms)
+        clock.delay_ms += settled_ms
+        clock.unearned_ms -= settled_ms
+        clock.earned_ms = min(clock.earned_ms - settled_ms, _MAX_TICK_GAP_MS)
+
+    def _get_delay_ms(self, clock: _Clock, now_ms: int) -> float:
+        start_ms = now_ms if clock.wait_start_ms is None else clock.wait_start_ms
+        return clock.delay_ms + max(0, now_ms - start_ms)
+
+    def _get_earnable_ms(self, clock: _Clock) -> float:
+        """Return the time of a full link for which the remaining bytes could still account."""
+        return min(clock.unearned_ms, (clock.total_size - clock.size) * self._ms_per_byte)
+
+    def _compute_expiry_ms(self, clock: _Clock, delay_ms: float) -> float:
+        """Half of the retry margin is for a connection on a full link, or for a move."""
+        parameters, deadline_ms = self._parameters, self._deadline_ms
+        margin_ms = compute_retry_margin_ms(parameters, parameters.reveal_window_ms)
+        start_ms = clock.start_ms - clock.moved_ms
+        is_early = start_ms <= deadline_ms - margin_ms // 2
+        if not (is_early or (start_ms <= deadline_ms and (clock.has_asked or clock.moved_ms))):
+            return deadline_ms
+        allowance_ms = min(delay_ms + clock.moved_ms, compute_allowance_limit_ms(parameters))
+        return deadline_ms + allowance_ms + self._grace_ms * is_early
+
+    def _is_pending(self, clock: _Clock) -> bool:
+        delay_ms = self._get_delay_ms(clock, self._now_ms) + self._get_earnable_ms(clock)
+        return self._now_ms <= self._compute_expiry_ms(clock, delay_ms)
+
+    def _is_idle(self, clock: _Clock) -> bool:
+        """One that a link has delayed may be in a retransmission backoff of that length.
+
+        After `REQUEST_TIMEOUT_S`, its client resumes on a new connection.
+        """
+        timeout_ms, delay_ms = self._parameters.storage_timeout_ms, clock.delay_ms
+        backoff_ms = delay_ms + clock.stall_ms + self._get_earnable_ms(clock) / 2
+        backoff_ms += timeout_ms * bool(self._grace_ms or clock.moved_ms or clock.claimed_ms)
+        return clock.idle_ms > min(backoff_ms, timeout_ms + 1000 * REQUEST_TIMEOUT_S) + (
+            _MAX_TICK_GAP_MS * clock.has_asked
         )
+
+    def _check_idle_time(self, clock: _Clock, time_ms: int) -> None:
+        """An allowance cannot be spent idle: after the deadline, that restarts the clock."""
+        if time_ms > self._deadline_ms and self._is_idle(clock):
+            clock.start_ms, clock.delay_ms, clock.unearned_ms = time_ms, 0.0, 0.0
+            clock.moved_ms = clock.claimed_ms = 0

@@ -4,6 +4,7 @@ This has no I/O and no clock, so that a simulation can run it. `heartbeat` suppl
 """
 
 import math
+import sys
 from collections.abc import Hashable
 from typing import NamedTuple
 
@@ -18,7 +19,7 @@ from hearthline.protocol.rounds.storage_health import (
     is_heartbeat_current,
 )
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
-from hearthline.storage.allowances import UploadAllowances, UploadKey, UploadTick
+from hearthline.storage.allowances import MIN_DELAY_MS, UploadAllowances, UploadKey, UploadTick
 
 TICK_INTERVAL_MS = 100  # the longest time between two ticks of an idle process
 MAX_PENDING_KEYS = 1024  # in one heartbeat; with more, a node closes the deadline later
@@ -41,7 +42,7 @@ class Tick(NamedTuple):
     deadline_ms: int  # of the commits in their phase, else of the reveals
     parameters: Parameters
     can_store: bool = True
-    uploads: UploadTick = UploadTick({})
+    uploads: UploadTick = UploadTick()
     is_log_behind: bool = False  # reveals wait for it, and a long list of keys would displace them
 
 
@@ -77,6 +78,7 @@ class HeartbeatPlanner:
         self.commit_arrivals_ms: dict[Hashable, int] = {}  # likewise, by request
         # The latest pool time at which a worker reached this node or a peer without the log.
         self.worker_contact_ms = 0
+        self.interrupted_ms = 0  # when it was last interrupted, or had lost its uploads
         self.allowances = UploadAllowances()
         self._name = name
         self._stored_round_number = stored_round_number
@@ -89,7 +91,7 @@ class HeartbeatPlanner:
         self._interruptions: list[Interval] = []  # that no acknowledged heartbeat has reported
         self._reachable_ms = 0  # the latest `worker_contact_ms` that a peer's answer followed
         self._silences: list[Interval] = []  # long times without the log and workers, before that
-        self._reconnected_ms = 0
+        self._early_cut: Interval | None = None
         self._loss_count, self._acknowledged_loss_count = 1, 0  # a restart loses uploads
         self._sent_ms = -math.inf
         self._sent_closing: Hashable = None
@@ -140,10 +142,14 @@ class HeartbeatPlanner:
     def process_tick(self, tick: Tick) -> Heartbeat | None:
         """Return the heartbeat that is due, if any. Call this at least every `TICK_INTERVAL_MS`."""
         self._advance_clock(tick)
-        uploads = tick.uploads if tick.phase is Phase.REVEAL else UploadTick({})
-        self.allowances.process_tick(uploads, tick.pool_ms, tick.deadline_ms, tick.parameters)
+        reveal_deadline_ms = tick.deadline_ms if tick.phase is Phase.REVEAL else sys.maxsize
+        self.allowances.process_tick(
+            tick.uploads, tick.pool_ms, reveal_deadline_ms, tick.parameters
+        )
+        self._loss_count += not tick.can_store
+        if self._loss_count > self._acknowledged_loss_count:
+            self.interrupted_ms = tick.pool_ms
         if not tick.can_store:
-            self._loss_count += 1
             return None
         max_key_count = MAX_REPEATED_KEYS if tick.is_log_behind else MAX_PENDING_KEYS
         drained_ms, pending_keys = self._find_unlogged_messages(tick, max_key_count)
@@ -161,6 +167,7 @@ class HeartbeatPlanner:
             else:
                 self._next_listing_ms = tick.monotonic_ms + tick.parameters.storage_timeout_ms
         self._sent_ms, self._sent_closing = tick.monotonic_ms, closing
+        oldest_ms = min(self.reveal_arrivals_ms.values(), default=math.inf)
         entry = HeartbeatEntry(
             self._name,
             drained_ms,
@@ -170,7 +177,9 @@ class HeartbeatPlanner:
             tuple(self._interruptions),
             acknowledged_ms,
             tick.pool_ms,
-            self._reconnected_ms,
+            self._early_cut,
+            self.allowances.has_delayed_uploads(),
+            oldest_ms <= min(tick.pool_ms - MIN_DELAY_MS, tick.deadline_ms),
         )
         return Heartbeat(entry, self._busy_ms, self._loss_count)
 
@@ -178,6 +187,8 @@ class HeartbeatPlanner:
         """Note that `heartbeat` is logged, and that the log had `uptime_ms` at time `pool_ms`."""
         assert self._tick is not None
         self._has_contact = self._has_answer = True
+        if heartbeat.entry.has_lost_uploads:
+            self.interrupted_ms = max(self.interrupted_ms, pool_ms)
         self._acknowledged_loss_count = max(self._acknowledged_loss_count, heartbeat.loss_count)
         reported = heartbeat.entry.interruptions
         self._interruptions = [item for item in self._interruptions if item not in reported]
@@ -196,13 +207,16 @@ class HeartbeatPlanner:
         # If the log ran without this node, the node may have been cut off together with its peers.
         # Only a worker shows that it was not.
         missed_ms = uptime_ms - previous.uptime_ms
+        if missed_ms - (self._busy_ms - previous.busy_ms) > MIN_DELAY_MS:
+            self.allowances.record_cut(previous.pool_ms, pool_ms)
         had_log_gap = missed_ms < pool_ms - previous.pool_ms
         timeout_ms = parameters.storage_timeout_ms + had_log_gap * parameters.failover_ms
         if not silences or missed_ms - (self._busy_ms - previous.busy_ms) <= timeout_ms:
             return
         margin_ms = compute_retry_margin_ms(parameters, parameters.reveal_window_ms)
         if self._tick.phase is Phase.REVEAL and pool_ms < self._tick.deadline_ms - margin_ms:
-            self._reconnected_ms = pool_ms  # an upload that the cut delayed can still show itself
+            # An upload that the cut has delayed can still show itself.
+            self._early_cut = (silences[0][0] + compute_heartbeat_lag_ms(parameters), pool_ms)
         else:
             for start_ms, end_ms in silences:
                 self._add_interruption(start_ms + compute_heartbeat_lag_ms(parameters), end_ms)
@@ -261,6 +275,7 @@ class HeartbeatPlanner:
     def _add_interruption(self, start_ms: int, end_ms: int) -> None:
         intervals = merge_intervals([*self._interruptions, (min(start_ms, end_ms), end_ms)])
         self._interruptions = intervals[-_MAX_INTERRUPTIONS:]
+        self.interrupted_ms = max(self.interrupted_ms, end_ms)
 
     def _find_unlogged_messages(
         self, tick: Tick, max_key_count: int
@@ -271,6 +286,8 @@ class HeartbeatPlanner:
             duration_ms = self._now.idle_clock_ms - start.idle_clock_ms
             times_ms += [start.pool_ms] * (duration_ms <= tick.parameters.storage_timeout_ms)
         arrivals_ms, pending_keys = self.reveal_arrivals_ms, []
+        for key, arrival_ms in arrivals_ms.items() if tick.pool_ms > tick.deadline_ms else ():
+            arrivals_ms[key] = self.allowances.get_stamp_ms(key, arrival_ms)  # after a late credit
         if delayed_keys := self.allowances.list_pending_uploads():
             arrivals_ms = arrivals_ms | dict.fromkeys(delayed_keys, tick.deadline_ms)
         if tick.phase is Phase.REVEAL and min(times_ms) > tick.deadline_ms:

@@ -6,6 +6,8 @@ import logging
 from collections.abc import Callable, Coroutine
 from typing import Any, NamedTuple, TypeVar
 
+import msgspec
+
 from hearthline.client.concurrency import Notifier
 from hearthline.client.coordinator import CoordinatorClient, Outcome
 from hearthline.client.storage import StorageClient
@@ -15,7 +17,7 @@ from hearthline.protocol.crypto import PublicKey, Seed, Signed, is_signature_val
 from hearthline.protocol.entries import RevealEntry, StorageEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, ModelSpec
-from hearthline.protocol.messages import Commit, Reveal
+from hearthline.protocol.messages import Commit, Receipt, Reveal, compute_commitment
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
 from hearthline.protocol.records import Phase, RoundOpening, Status, StorageKeys
 from hearthline.protocol.rounds.submissions import match_reveal
@@ -131,6 +133,23 @@ class NodeContext:
             raise RefusedError(
                 ErrorCode.BAD_SIGNATURE, f"key {message.key} did not sign this message for the pool"
             )
+
+    def is_commit_receipt(self, text: str, message: Signed[Reveal]) -> bool:
+        """Return whether `text` is the pool's receipt of the commit that `message` opens."""
+        try:
+            receipt = msgspec.json.decode(text, type=Signed[Receipt])
+        except (msgspec.DecodeError, UnicodeError):
+            return False
+        opening, max_count = self.opening, self.parameters.training.shard_sequence_count
+        return (
+            opening is not None
+            and message.body.round_number == opening.round_number
+            and message.body.size <= build_update_header(self.spec, max_count)[1]
+            and receipt.body.commitment
+            == compute_commitment(self.pool_id, opening.model.digest, message.key, message.body)
+            and (receipt.body.worker, receipt.key) == (message.key, self.genesis.pool_key)
+            and is_signature_valid(self.pool_id, receipt)
+        )
 
     async def check_reveal(self, message: Signed[Reveal]) -> Outcome:
         """Return whether `message` is logged, refused or worth storing.

@@ -8,7 +8,6 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable, Hashable, Iterable, Iterator
 
 from hearthline.client.failover import NodeRequest
-from hearthline.client.timing import MAX_BACKLOG_MS
 from hearthline.timing import POLL_INTERVAL_S
 
 MAX_CONCURRENT_COPIES = 10  # to one peer; each has a warm connection
@@ -16,6 +15,7 @@ MAX_HEDGE_COUNT = 2
 
 _HEDGE_FACTOR = 3
 _LAG_FACTOR = 2  # an overload that all nodes share moves no work
+_MAX_NORMAL_AGE_S = 1.0
 _PEER_SAMPLE_COUNT = 4
 _REPORT_LIFETIME_S = 3.0  # a peer that gets no copies sends no newer one
 
@@ -63,14 +63,9 @@ class NodeBacklog(Backlog):
         return max(super().age_s, self._get_read_lag_s())
 
     @property
-    def excess_s(self) -> float:
-        """By how much the node is further behind than its peers."""
-        return self.age_s - _LAG_FACTOR * max(self.peer_ages_s)
-
-    @property
     def is_shared(self) -> bool:
         """Whether peers lag too, so that moving a reveal would only send its bytes again."""
-        return 1000 * statistics.median_high(self.peer_ages_s) > MAX_BACKLOG_MS
+        return statistics.median_high(self.peer_ages_s) > _MAX_NORMAL_AGE_S
 
 
 class PeerQueue:

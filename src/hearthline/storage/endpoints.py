@@ -38,15 +38,16 @@ from hearthline.storage.components import NodeComponents
 from hearthline.storage.discards import discard_file
 from hearthline.storage.disk_probes import DISK_PROBE_PATH
 from hearthline.storage.home import HomeService
+from hearthline.storage.ingress import defer_continue
 from hearthline.storage.limits import ConcurrencyLimit, convert_token_refusal, wait_for_coordinator
 from hearthline.storage.link_probes import LINK_PROBE_PATH
 from hearthline.storage.orphans import RevealPath
 from hearthline.storage.probes import ProbeReceiver
 from hearthline.storage.progress import ProgressReporter
-from hearthline.storage.redirects import RevealQuery
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice
 from hearthline.storage.restore import RestoreLimit, UpdateLocator, find_recorded_blob
 from hearthline.storage.reveal_copies import REVEAL_COPIES_PATH
+from hearthline.storage.reveals import RevealQuery
 from hearthline.storage.store import PERMANENT, BlobKind, Copyset, Location
 from hearthline.storage.transfers import TransferKind
 
@@ -102,7 +103,7 @@ class StorageServer:
         application.add_routes(
             [
                 web.get(HEALTH_DETAILS_PATH, self._get_health_details),
-                web.put("/v1/reveals", self._put_reveal),
+                web.put("/v1/reveals", self._put_reveal, expect_handler=defer_continue),
                 web.get(STAMP_PATH, self._node.orphans.serve_stamp),
                 web.get("/v1/reveals/{round_number}/{worker}", self._get_upload_state),
                 web.put(PROBE_PATH, ProbeReceiver().discard_probe),

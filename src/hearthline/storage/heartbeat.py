@@ -5,13 +5,13 @@ import contextlib
 import logging
 import math
 import time
-from collections.abc import Callable, Iterator, Mapping
+from collections.abc import Iterator
 
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.protocol.rounds.storage_health import compute_connection_timeout_ms
-from hearthline.storage.allowances import UploadKey, UploadTick
+from hearthline.storage.allowances import UploadTick
 from hearthline.storage.closing import TICK_INTERVAL_MS, Heartbeat, HeartbeatPlanner, Tick
 from hearthline.storage.context import NodeContext
 from hearthline.storage.timing import TRANSFER_POLL_S
@@ -27,8 +27,8 @@ class HeartbeatLogger:
         stored_numbers = (item.round_number for item in context.store.list_locations())
         self.planner = HeartbeatPlanner(context.name, max(seen_round_number, *stored_numbers))
         self.read_until_ms = math.inf  # bytes that arrived later may still wait in a socket
-        self.get_upload_sizes: Callable[[], Mapping[UploadKey, int]] = dict  # of incomplete ones
-        self.link_bytes_per_s = math.inf  # of the faster probe, while the downlink is congested
+        self.link_bytes_per_s = math.inf  # of the faster probe, while those show a full downlink
+        self.is_congested = False  # they do so although few valid bytes arrive
         self._context = context
         self._logged_s = -math.inf
 
@@ -91,8 +91,9 @@ class HeartbeatLogger:
 
     def _read_tick(self) -> Tick:
         context, status = self._context, self._context.status
-        is_congested = context.name in status.congested_storage_nodes
-        link_bytes_per_s = self.link_bytes_per_s if is_congested else math.inf
+        # The slow uplinks of a probe's sources look the same, so most hosts must agree.
+        is_credible = not self.is_congested or context.name in status.congested_storage_nodes
+        link_bytes_per_s = self.link_bytes_per_s if is_credible else math.inf
         return Tick(
             1000 * time.monotonic(),
             1000 * time.process_time(),
@@ -103,7 +104,7 @@ class HeartbeatLogger:
             self.deadline_ms,
             context.parameters,
             can_store=context.store.disk.error is None and context.is_member,
-            uploads=UploadTick(self.get_upload_sizes(), status.upload_grace_ms, link_bytes_per_s),
+            uploads=UploadTick(status.upload_grace_ms, link_bytes_per_s, self.is_connected),
             is_log_behind=context.coordinator.reveal_wait_s > LOG_TIMEOUT_S,
         )
 

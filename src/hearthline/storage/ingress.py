@@ -8,32 +8,31 @@ import socket
 import sys
 import termios
 import time
-from collections.abc import AsyncGenerator, Collection, Hashable, Iterator
+from collections.abc import AsyncGenerator, AsyncIterator, Collection, Hashable, Iterator
 from dataclasses import dataclass, field
 from typing import NamedTuple
 from weakref import WeakValueDictionary
 
-from aiohttp import web
+from aiohttp import hdrs, web
 
-from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.service.admission import AdmissionQueue
 from hearthline.service.connections import wait_for_accept_queues
 from hearthline.service.http_protocol import BoundedHttpProtocol
 from hearthline.storage import timing
+from hearthline.storage.allowances import UploadKey
 from hearthline.storage.bodies import read_chunks
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
-from hearthline.timing import POLL_INTERVAL_S, STALL_TIMEOUT_S
+from hearthline.storage.upload_queue import STEP_S, UploadQueue
+from hearthline.timing import POLL_INTERVAL_S
 
 _PRIORITY_TRANSFER_COUNT = 30  # copies may pause for as long as this many transfers of an update
 _SLOWDOWN_BY_COPIES = 4  # a reveal shares the link with the concurrent copies of two peers
-_SATURATING_UPLOAD_COUNT = 8  # the rate of fewer uploads may be that of their senders
 _ITERATIONS_TO_READ = 8  # of the event loop, from bytes in a new socket to their request's handler
 # More than all other routes admit together, so that their floods cannot hold back a deadline.
 _STAMPS_PER_ITERATION = 256
 _RECEIVE_BUFFER_FACTOR = 2  # over the size of an update, for TLS and the overhead of packets
-_MIN_RECEIVED_SHARE = 0.9  # of a body; the buffer of TLS hides a part
+_FULL_BUFFER_SHARE = 0.25  # of `SO_RCVBUF`, half of which is for the overhead of packets
 _LAST_DATA_RECV = slice(52, 56)  # of Linux's struct tcp_info
 
 
@@ -50,7 +49,6 @@ class _Body:
 
     request: web.Request
     remaining_size: int
-    start_s: float = field(default_factory=time.monotonic)
     progress_s: float = field(default_factory=time.monotonic)
     is_awaiting_bytes: bool = True
 
@@ -74,6 +72,7 @@ class Ingress:
         self._context = context
         self._heartbeats = heartbeats
         heartbeats.read_until_ms = 0
+        self._queue = UploadQueue()
         self._bodies: set[_Body] = set()
         self._latest_bodies: dict[Hashable, _Body] = {}  # of those, by upload
         self._upload_locks = WeakValueDictionary[Hashable, asyncio.Lock]()
@@ -108,38 +107,6 @@ class Ingress:
             return False
         size = max(self._context.update_size, sum(body.remaining_size for body in self._bodies))
         return _SLOWDOWN_BY_COPIES * self._context.compute_transfer_s(size) > remaining_s
-
-    def check_capacity(self, size: int) -> None:
-        """Refuse a reveal that an idle node would receive in time, and this one would not."""
-        context, remaining_s, rate = self._context, self.get_remaining_s(), self.get_rate()
-        sizes = self._list_outstanding_sizes()
-        # The rate does not reflect uploads yet that have all just begun.
-        measured_s = time.monotonic() - 2 * timing.RATE_WINDOW_S
-        measured_count = sum(body.start_s < measured_s for body in self._bodies)
-        is_saturated = min(len(sizes), measured_count) >= _SATURATING_UPLOAD_COUNT or (
-            sizes and 2 * rate > context.parameters.storage_bytes_per_s
-        )
-        if self.priority_s:  # copies pause, so reveals will have the whole link
-            is_saturated, rate = True, max(rate, context.parameters.storage_bytes_per_s)
-        is_late = sum(sizes) + size > rate * remaining_s
-        if is_saturated and is_late and self._has_time_to_move(size):
-            message = f"{len(sizes)} other uploads would delay this one past the deadline"
-            raise RefusedError(ErrorCode.OVERLOADED, message)
-
-    def check_backlog(self, uncopied_count: int, backlog_ms: int, max_backlog_ms: int) -> None:
-        """Refuse a reveal if earlier ones would delay its copies by over `max_backlog_ms`.
-
-        That is the measured `backlog_ms`, or the time for which they need the link per copy.
-        """
-        context = self._context
-        if not self._has_time_to_move(0):  # all its bytes may have arrived in time
-            return
-        if 2 * self.get_rate() > context.parameters.storage_bytes_per_s:  # else senders are slow
-            uncopied_count += len(self._list_outstanding_sizes())
-        transfer_ms = 1000 * context.compute_transfer_s(uncopied_count * context.update_size)
-        if max(backlog_ms, transfer_ms) > max_backlog_ms:
-            message = f"{uncopied_count} other reveals are waiting for their copies"
-            raise RefusedError(ErrorCode.OVERLOADED, message)
 
     def enlarge_receive_buffer(self, request: web.Request) -> None:
         """Let the kernel take a whole update on the connection of `request` before any is read.
@@ -186,25 +153,58 @@ class Ingress:
             self._bodies.remove(waiting_body)
 
     async def read_reveal(
-        self, request: web.Request, key: tuple[int, PublicKey], size: int
+        self, request: web.Request, key: UploadKey, size: int, offset: int = 0
     ) -> AsyncGenerator[Chunk, None]:
-        """Yield the `size` bytes of a body of the upload `key`."""
+        """Yield the `size` bytes of a body of the upload `key`, which start at `offset`."""
         self._bodies.add(body := _Body(request, size))
-        self._latest_bodies[key] = body
+        self._latest_bodies[key], allowances = body, self._heartbeats.planner.allowances
         try:
-            async for chunk in read_chunks(request, size):
-                self._update_rate(len(chunk))
-                self.reveal_size += len(chunk)
-                body.remaining_size -= len(chunk)
-                self._heartbeats.record_worker_contact(key[1])
-                await self.wait_for_timely_bytes(arrival_ms := self.get_arrival_ms(request))
-                body.is_awaiting_bytes = False
-                yield Chunk(chunk, arrival_ms)
-                body.is_awaiting_bytes, body.progress_s = True, time.monotonic()
+            async with self._admit_body(request, key):
+                async for chunk in read_chunks(request, size):
+                    self._update_rate(len(chunk))
+                    self.reveal_size += len(chunk)
+                    body.remaining_size -= len(chunk)
+                    self._heartbeats.record_worker_contact(key[1])
+                    arrival_ms = self.get_arrival_ms(request)
+                    was_blocked = is_buffer_full(request, len(chunk))
+                    offset += len(chunk)
+                    allowances.record_progress(key, offset, arrival_ms, was_blocked)
+                    allowances.start_wait(key, arrival_ms)
+                    await self.wait_for_timely_bytes(arrival_ms)
+                    body.is_awaiting_bytes = False
+                    yield Chunk(chunk, arrival_ms)
+                    body.is_awaiting_bytes, body.progress_s = True, time.monotonic()
+                    if not (body.remaining_size and is_buffer_full(request)):
+                        allowances.cancel_wait(key)
         finally:
             self._bodies.remove(body)
             if self._latest_bodies.get(key) is body:
                 del self._latest_bodies[key]
+                allowances.cancel_wait(key)
+
+    @contextlib.asynccontextmanager
+    async def _admit_body(self, request: web.Request, key: UploadKey) -> AsyncIterator[None]:
+        """A sender of `Expect: 100-continue` waits for its turn, and its clock stops meanwhile."""
+        allowances = self._heartbeats.planner.allowances
+        is_waiting = hdrs.EXPECT in request.headers and not request.content.total_bytes
+        if is_waiting:
+            allowances.start_wait(key, self.get_arrival_ms(request), has_asked=True)
+        async with self._queue.admit_body(is_waiting):
+            if is_waiting:
+                allowances.finish_wait(key, self._heartbeats.read_clock_ms())
+                if request.transport is not None:
+                    request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            yield
+
+    async def adjust_queue(self) -> None:
+        """Fit the number of concurrent bodies to the link, until cancelled."""
+        context = self._context
+        while True:
+            load = context.compute_transfer_s(int(self.get_rate()))
+            if self._heartbeats.planner.allowances.is_probed_full:
+                load = 1.0
+            self._queue.adjust_limit(load, context.compute_transfer_s(context.update_size))
+            await asyncio.sleep(STEP_S)
 
     def get_arrival_ms(self, request: web.Request) -> int:
         """Return an upper bound of the pool time at which the last byte of `request` arrived."""
@@ -256,19 +256,6 @@ class Ingress:
                 return
             await asyncio.sleep(timing.TRANSFER_POLL_S)
 
-    def _has_time_to_move(self, size: int) -> bool:
-        """Return whether a new connection could bring `size` bytes to another node in time."""
-        return max(self._context.compute_transfer_s(size), STALL_TIMEOUT_S) < self.get_remaining_s()
-
-    def _list_outstanding_sizes(self) -> list[int]:
-        """Return the remaining bytes of each upload, unless its sender has stalled."""
-        stalled_s = time.monotonic() - 4 * timing.RATE_WINDOW_S
-        return [
-            body.remaining_size
-            for body in self._bodies
-            if body.progress_s > stalled_s or not body.is_awaiting_bytes
-        ]
-
     def get_rate(self) -> float:
         """Return the recent bytes per second of all bodies."""
         age_s = time.monotonic() - self._updated_s
@@ -280,15 +267,20 @@ async def _wait_for_handlers() -> None:
         await asyncio.sleep(0)
 
 
-def has_received_body(request: web.Request) -> bool:
-    """Return whether this machine has nearly all of the body, so that no other gets it sooner."""
-    size = request.content.total_bytes + _get_batched_size(request)
+def is_buffer_full(request: web.Request, read_size: int = 0) -> bool:
+    """Return whether unread bytes, with `read_size` more, hold back the sender of `request`."""
     connection = request.transport and request.transport.get_extra_info("socket")
     if connection:
         with contextlib.suppress(OSError, ValueError):  # the connection is closed
             unread_size = fcntl.ioctl(connection.fileno(), termios.FIONREAD, bytes(4))
-            size += int.from_bytes(unread_size, sys.byteorder)
-    return size >= _MIN_RECEIVED_SHARE * (request.content_length or 0)
+            capacity: int = connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+            size = read_size + int.from_bytes(unread_size, sys.byteorder)
+            return size >= _FULL_BUFFER_SHARE * capacity
+    return False
+
+
+async def defer_continue(request: web.Request) -> None:
+    """Handle `Expect: 100-continue` by leaving the answer to `Ingress.read_reveal`."""
 
 
 def _get_batched_size(request: web.Request) -> int:

@@ -18,11 +18,13 @@ from aiohttp import web
 from hearthline.client.concurrency import Notifier
 from hearthline.client.failover import REQUEST_ERRORS, cancel_task
 from hearthline.client.transfer_rates import SLOWDOWN_FACTOR, TLS_RECORD_SIZE, TransferProgress
+from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.entries import SlowLinksEntry
 from hearthline.protocol.placement import Placement, interleave_groups
 from hearthline.protocol.records import Phase
 from hearthline.protocol.rounds.slow_links import REPORT_LIFETIME_MS, SOURCE_COUNT
 from hearthline.storage import timing
+from hearthline.storage.allowances import FULL_LINK_SHARE
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk_probes import DiskMonitor
 from hearthline.storage.heartbeat import HeartbeatLogger
@@ -45,6 +47,21 @@ def list_probe_sources(placement: Placement, name: str, down_names: frozenset[st
     ring.sort(key=placement.sites.__getitem__)
     index = ring.index(name)
     return (ring[index + 1 :] + ring[:index])[:SOURCE_COUNT]
+
+
+def choose_witness(
+    placement: Placement, name: str, sources: list[str], down_names: frozenset[str]
+) -> str | None:
+    """Return a live peer of `name` in another site, if all `sources` are in one."""
+    sites = {placement.sites[source] for source in sources}
+    names = (
+        peer
+        for peer in placement.rank_nodes(compute_digest(name.encode()))
+        if peer not in down_names
+        and placement.sites[peer] not in sites
+        and placement.hosts[peer] != placement.hosts[name]
+    )
+    return next(names, None) if len(sites) == 1 else None
 
 
 class _Lag(NamedTuple):
@@ -89,6 +106,7 @@ class LinkMonitor:
         self._heartbeats = heartbeats
         self._get_body_rate = get_body_rate
         self._lags: list[_Lag | None] = [None] * SOURCE_COUNT
+        self._witness_bytes_per_s = math.inf  # of a lagging probe from a further site
         self._sources_changed = Notifier()
         self.disk_monitor = DiskMonitor(context, self._list_sources)
         self.worker_reports = WorkerReports(context)
@@ -100,15 +118,16 @@ class LinkMonitor:
     def _min_bytes_per_s(self) -> float:
         return self._context.parameters.storage_bytes_per_s / SLOWDOWN_FACTOR
 
-    def choose_probe_size(self) -> int:
-        """Return 0 if the link is busy, which shows that it is not slow."""
+    def choose_probe_size(self, is_required: bool = False) -> int:
+        """Return 0 if the link is busy, which shows that it is not slow, unless `is_required`."""
         size = round(timing.LINK_PROBE_S * self._context.parameters.storage_bytes_per_s)
         size = min(max(size, _MIN_PROBE_SIZE), _MAX_PROBE_SIZE)
-        return 0 if self._sent.measure_rate() >= self._min_bytes_per_s else size
+        return size if self._sent.measure_rate() < self._min_bytes_per_s or is_required else 0
 
     async def send_probe(self, request: web.Request) -> web.StreamResponse:
         """Send the headers in their own packet, since a full queue drops mostly large packets."""
-        response, body = web.StreamResponse(), bytes(self.choose_probe_size())
+        body = bytes(self.choose_probe_size("is_required" in request.query))
+        response = web.StreamResponse()
         response.content_length = len(body)
         with contextlib.suppress(ConnectionError):  # the observer closes a probe that lags
             await response.prepare(request)
@@ -136,20 +155,37 @@ class LinkMonitor:
             tuple(sorted({lag.source for lag in self._lags if lag and lag.is_link_idle})),
             context.store.disk.is_slow,
             tuple(sorted(context.peers.health.cut_names)),
-            self._heartbeats.link_bytes_per_s < math.inf,
+            self._heartbeats.is_congested,
             self.worker_reports.count_reports(),
         )
 
-    def _compute_congested_rate(self) -> float:
-        """Return the rate of the faster probe if the downlink is congested, else infinity."""
+    def _record_link_state(self) -> None:
+        """Tell the heartbeats whether all probes lag, and whether valid bytes are the cause."""
         lags = self._lags[: len(self._list_sources())]
+        rate = max((lag.bytes_per_s if lag else math.inf for lag in lags), default=math.inf)
         # After the seal, validators on this host may fill its link.
         is_needed = self._context.status.phase is Phase.REVEAL or all(
             lag and lag.is_link_idle for lag in lags
         )
-        if not is_needed or self._get_body_rate() >= self._min_bytes_per_s:
-            return math.inf
-        return max((lag.bytes_per_s if lag else math.inf for lag in lags), default=math.inf)
+        rate = max(rate, self._witness_bytes_per_s) if is_needed else math.inf
+        self._heartbeats.link_bytes_per_s = rate
+        self._heartbeats.is_congested = rate < math.inf and not self._is_loaded()
+
+    def _is_loaded(self) -> bool:
+        return self._get_body_rate() >= self._min_bytes_per_s
+
+    async def _probe_witness(self) -> None:
+        """If both sources lag and share a site, confirm with another that the fault is here."""
+        names, peers = self._list_sources(), self._context.peers
+        if not all(self._lags[: len(names)]):
+            self._witness_bytes_per_s = math.inf
+        elif name := choose_witness(
+            peers.placement, self._context.name, names, peers.health.down_names
+        ):
+            lag = await self._run_probe(name, self._lags[0])
+            self._witness_bytes_per_s = lag.bytes_per_s if lag else math.inf
+        else:
+            self._witness_bytes_per_s = 0.0
 
     async def _log_reports(self) -> None:
         logged, logged_s = SlowLinksEntry(self._context.name, ()), 0.0
@@ -170,10 +206,16 @@ class LinkMonitor:
             await asyncio.sleep(CHECK_INTERVAL_S)
             if time.monotonic() - probe_s < self._choose_interval_s(index):
                 continue
-            probe_s, names = time.monotonic(), self._list_sources()
-            self._lags[index] = await self._find_lag(names[index]) if index < len(names) else None
-            self._heartbeats.link_bytes_per_s = self._compute_congested_rate()
-            self._sources_changed.notify_all()
+            probe_s = time.monotonic()
+            await self._probe_source(index)
+
+    async def _probe_source(self, index: int) -> None:
+        names = self._list_sources()
+        self._lags[index] = await self._find_lag(names[index]) if index < len(names) else None
+        self._sources_changed.notify_all()
+        await self._probe_witness()
+        self._record_link_state()
+        self._sources_changed.notify_all()
 
     def _choose_interval_s(self, index: int) -> float:
         """Probe often only while a round ends, and spare a link that is known to be slow."""
@@ -182,8 +224,15 @@ class LinkMonitor:
             return timing.LINK_PROBE_INTERVAL_S
         if status.phase is Phase.FINAL:
             return math.inf
-        is_ending = context.coordinator.get_pool_time_ms() >= status.send_by_ms
-        return 0.0 if is_ending else timing.LINK_PROBE_INTERVAL_S
+        if self._get_body_rate() >= FULL_LINK_SHARE * context.parameters.storage_bytes_per_s:
+            return timing.LINK_PROBE_INTERVAL_S
+        if context.coordinator.get_pool_time_ms() >= status.send_by_ms:
+            return 0.0
+        return timing.LOAD_PROBE_INTERVAL_S if self._may_be_full() else timing.LINK_PROBE_INTERVAL_S
+
+    def _may_be_full(self) -> bool:
+        """Return whether reveals could fill a link that is slower than `storage_bytes_per_s`."""
+        return self._context.status.phase is Phase.REVEAL and self._is_loaded()
 
     async def _find_lag(self, name: str) -> _Lag | None:
         """A probe without an answer accuses no node, but on a congested link it confirms a lag."""
@@ -199,11 +248,11 @@ class LinkMonitor:
 
     async def _run_probe(self, name: str, default: _Lag | None) -> _Lag | None:
         """Return the lag of a probe from `name`, if any, or `default` without a response."""
-        start_s = time.monotonic()
+        start_s, path = time.monotonic(), LINK_PROBE_PATH + "?is_required" * self._may_be_full()
         with contextlib.suppress(*REQUEST_ERRORS):
             async with (
                 asyncio.timeout(RESEND_TIMEOUT_S) as scope,  # a full queue delays each round trip
-                self._context.peers.open_response(name, "GET", LINK_PROBE_PATH) as response,
+                self._context.peers.open_response(name, "GET", path) as response,
             ):
                 scope.reschedule(None)
                 latency_s = min(time.monotonic() - start_s, self._latencies_s.get(name, math.inf))

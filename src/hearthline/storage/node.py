@@ -87,6 +87,7 @@ async def _run_loops(node: NodeComponents) -> None:
             node.heartbeats.send_heartbeats,
             node.round_file.record_rounds,
             node.ingress.advance_read_time,
+            node.ingress.adjust_queue,
             reachability.probe_own_url,
             reachability.probe_network,
             node.reveals.drop_sealed_uploads,

@@ -20,7 +20,7 @@ from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.timing import CHECK_INTERVAL_S, POLL_INTERVAL_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
-_PROBE_PATH = f"/v1/reveals/0/{'0' * 64}"  # a route that every proxy must forward
+NODE_STATE_PATH = f"/v1/reveals/0/{'0' * 64}"  # a route that every proxy must forward
 
 _logger = logging.getLogger(__name__)
 
@@ -66,7 +66,7 @@ async def _probe_peers(
 
     async def run_attempt(attempt: NodeRequest) -> int:
         try:
-            state = await peers.send_request(attempt.name, "GET", _PROBE_PATH, UploadState)
+            state = await peers.send_request(attempt.name, "GET", NODE_STATE_PATH, UploadState)
             return state.worker_contact_ms
         except RefusedError as error:
             if error.code is ErrorCode.UNAVAILABLE:  # any other refusal shows a working link
@@ -138,7 +138,7 @@ class ReachabilityMonitor:
         context = self._context
         while True:
             try:
-                await context.peers.send_request(context.name, "GET", _PROBE_PATH, UploadState)
+                await context.peers.send_request(context.name, "GET", NODE_STATE_PATH, UploadState)
                 return
             except REQUEST_ERRORS as error:
                 if accepts_refusal and context.is_member and isinstance(error, RefusedError):

@@ -2,12 +2,11 @@
 
 1. `receive_reveal` admits a request, and `_read_body` passes once over each chunk: hash, write,
    checksum, sketch and preview. A large update is forwarded to its replicas meanwhile.
-2. The last byte gets the reveal's only stamp. Nothing before that waits for the log, for a peer or
-   for another upload. While the node has the bytes, only the seal discards a stamp.
+2. The last byte gets the reveal's only stamp. Nothing before that waits for the log or for a peer,
+   and a wait for another upload stops its clock. Only the seal discards a stamp.
 3. `_decide_reveal` finishes the copies, each of which carries the log entry, and logs that.
 
-A replica enters at `adopt_reveal` if the receiver fails. See journal/one-pass-storage.md and
-journal/lagging-storage-nodes.md.
+A replica enters at `adopt_reveal` if the receiver fails. See journal/one-pass-storage.md.
 """
 
 import asyncio
@@ -15,16 +14,17 @@ import contextlib
 import time
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass, field
-from functools import partial
+from functools import cache, partial
 from typing import Any
 
+import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
 from hearthline.client.reveal_sender import UploadState
-from hearthline.client.storage_transport import CHUNK_SIZE
+from hearthline.client.storage_transport import CHUNK_SIZE, RECEIPT_HEADER
 from hearthline.pool.files import compute_blob_ref
-from hearthline.protocol.crypto import PublicKey, Signed
+from hearthline.protocol.crypto import Count, PublicKey, Signed
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -40,8 +40,8 @@ from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.orphans import RevealKey, Stamp, fetch_stamps_ms, get_reveal_key
-from hearthline.storage.redirects import RedirectPolicy, RevealQuery
 from hearthline.storage.reveal_copies import MAX_BATCHED_SIZE, RevealCopier, RevealCopies
+from hearthline.storage.start_proofs import StartProofs
 from hearthline.storage.unchecked import UncheckedLimit
 from hearthline.storage.upload import IncompleteUploads, Precheck, StageTimer, Upload
 from hearthline.timing import CHECK_INTERVAL_S, POLL_INTERVAL_S
@@ -53,6 +53,15 @@ MAX_INTERRUPTED_UPLOADS = 1024  # kept for resumption; connections bound the act
 _MIN_FORWARDED_SIZE = 4 * WRITE_BUFFER_SIZE  # a smaller update fits into one round trip anyway
 
 
+class RevealQuery(msgspec.Struct, frozen=True):
+    """The parameters of `PUT /v1/reveals`."""
+
+    offset: Count = 0
+    previous_node: str = ""  # to which the worker has sent the same reveal, perhaps in time
+    start_proof: str = ""  # the latest `UploadState.start_proof` of a node that has failed
+    report_ms: Count | None = None  # the interval of `ProgressReporter`
+
+
 @dataclass(eq=False)
 class _StampedReveal:
     """A reveal of which the node has all bytes, until it is logged or refused."""
@@ -61,9 +70,7 @@ class _StampedReveal:
     copies: RevealCopies
     timer: StageTimer = field(default_factory=StageTimer)
     read_lag_s: float = 0.0  # from the arrival of its last byte until the node had read that
-    upload_s: float = 0.0  # from the start of its upload until that arrival
     previous_node: str = ""
-    is_handed_off: bool = False  # the node stores it only if no other has after `HAND_OFF_S`
     task: asyncio.Task[Signed[Receipt]] = field(init=False)
     next_copy_error: asyncio.Future[RefusedError] = field(default_factory=asyncio.Future)
     copy_scope: asyncio.Timeout | None = None  # the seal ends it
@@ -86,15 +93,13 @@ class RevealReceiver:
         self._arrivals_ms = heartbeats.planner.reveal_arrivals_ms
         self._ingress = ingress
         self._previews = previews
-        self._redirects = RedirectPolicy(context, copier, ingress)
+        self._allowances = heartbeats.planner.allowances
+        self._proofs = StartProofs(context, heartbeats)
         self._unchecked_limit = UncheckedLimit(context.store.disk, MAX_UNCHECKED_UPLOADS)
         self._request_limit = ConcurrencyLimit(MAX_REQUESTS_PER_REVEAL, "requests per reveal")
-        self._incomplete = IncompleteUploads(context, MAX_INTERRUPTED_UPLOADS)
+        self._incomplete = IncompleteUploads(context, self._allowances, MAX_INTERRUPTED_UPLOADS)
         self._forwarded_keys: set[RevealKey] = set()  # a worker can make its early copies fail
         self._stamped: dict[RevealKey, _StampedReveal] = {}
-        heartbeats.get_upload_sizes = lambda: {
-            key: upload.file.size for key, upload in self._incomplete.uploads.items()
-        }
 
     async def receive_reveal(
         self, request: web.Request, message: Signed[Reveal], query: RevealQuery
@@ -103,15 +108,14 @@ class RevealReceiver:
         context, key = self._context, get_reveal_key(message)
         context.check_signature(message)
         check_body_size(request, max(0, message.body.size - query.offset))
-        await self._ingress.wait_for_timely_bytes(self._ingress.get_arrival_ms(request))
+        await self._ingress.wait_for_timely_bytes(start_ms := self._ingress.get_arrival_ms(request))
         with self._request_limit.acquire_slot(key):
             await self._ingress.wait_for_earlier_bytes(request, key)
             if key not in self._stamped:
-                self._redirects.check_load(request, query, self._count_uncopied_reveals)
                 precheck = context.start_task(self._check_reveal(message))
                 knows_job = context.has_seen_round(key[0])
                 try:
-                    upload = await self._read_body(request, message, query.offset, precheck)
+                    upload = await self._read_body(request, message, query, start_ms, precheck)
                 except RefusedError as error:
                     if receipt := await self._resolve_precheck(request, key, precheck, error):
                         return receipt
@@ -120,8 +124,6 @@ class RevealReceiver:
                         raise RefusedError(ErrorCode.UNAVAILABLE, text) from error
                     raise
                 self._stamp_upload(upload, precheck)
-                if query.may_redirect and not query.previous_node:
-                    self._hand_off_if_lagging(self._stamped[key])
             reveal = self._stamped[key]
             if reveal.message.body != message.body:
                 raise RefusedError(ErrorCode.UNAVAILABLE, "another reveal of this key is pending")
@@ -140,14 +142,18 @@ class RevealReceiver:
         return outcome.receipt
 
     async def _read_body(
-        self, request: web.Request, message: Signed[Reveal], offset: int, precheck: Precheck
+        self,
+        request: web.Request,
+        message: Signed[Reveal],
+        query: RevealQuery,
+        start_ms: int,
+        precheck: Precheck,
     ) -> Upload:
         """Return the complete and verified upload. Until `precheck` ends, it is only stored."""
 
         async def admit_chunk(size: int) -> None:
-            await self._unchecked_limit.reserve_bytes(precheck, size)
+            await self._unchecked_limit.reserve_bytes(precheck, size, has_receipt)
             if precheck.done() and not is_decided() and upload.has_request:
-                self._heartbeats.planner.allowances.record_progress(upload.key, upload.file.size)
                 if seeds := self._context.get_seeds(message.body.round_number):
                     upload.start_description(seeds)
                 self._forward_upload(upload)
@@ -159,13 +165,20 @@ class RevealReceiver:
             if is_decided():
                 reason = "the coordinators need no upload; retry for the result"
                 self._incomplete.drop_upload(upload, reason)
+            elif not precheck.cancelled():
+                self._allowances.confirm_upload(upload.key)
 
-        upload = self._incomplete.open_upload(message, offset)
+        receipt_text, offset = request.headers.get(RECEIPT_HEADER, ""), query.offset
+        has_receipt = cache(partial(self._context.is_commit_receipt, receipt_text, message))
+        upload = self._incomplete.open_upload(message, offset, start_ms)
+        self._proofs.redeem_proof(upload.key, query.start_proof)
         request[SERVER_TIMING] = upload.timer.stages_ms
         precheck.add_done_callback(drop_if_decided)
         self._unchecked_limit.record_bytes(precheck, upload.file.size)
         try:
-            body = self._ingress.read_reveal(request, upload.key, message.body.size - offset)
+            body = self._ingress.read_reveal(
+                request, upload.key, message.body.size - offset, offset
+            )
             async with contextlib.aclosing(body) as chunks:
                 await upload.receive_body(chunks, offset, admit_chunk)
         except RefusedError as error:
@@ -214,16 +227,11 @@ class RevealReceiver:
         now_ms = self._context.coordinator.get_max_pool_time_ms() or 0
         read_lag_s = max(0, now_ms - upload.arrival_ms) / 1000
         reveal = _StampedReveal(upload.message, upload.copies, upload.timer, read_lag_s)
-        reveal.upload_s = time.monotonic() - upload.start_s - read_lag_s
         store_reveal = partial(self._store_upload, reveal, upload)
-        arrival_ms = self._heartbeats.planner.allowances.stamp_reveal(upload.key, upload.arrival_ms)
+        self._allowances.finish_upload(upload.key, upload.arrival_ms)
+        arrival_ms = self._allowances.get_stamp_ms(upload.key, upload.arrival_ms)
         self._start_decision(reveal, arrival_ms, precheck, store_reveal)
         reveal.task.add_done_callback(lambda _: upload.close())
-
-    def _hand_off_if_lagging(self, reveal: _StampedReveal) -> None:
-        if refusal := self._redirects.find_hand_off(reveal.message.body.size, reveal.upload_s):
-            reveal.is_handed_off = True
-            raise refusal
 
     async def adopt_reveal(self, entry: RevealEntry) -> None:
         """Finish the reveal of `entry`, which is in the store, unless it is logged."""
@@ -274,6 +282,7 @@ class RevealReceiver:
             receipt = receipt or await self._check_reveal(reveal.message)
         finally:
             del self._stamped[key]
+            self._allowances.close_upload(key)
             self._arrivals_ms.pop(key, None)
         if receipt is None:
             raise RefusedError(ErrorCode.UNAVAILABLE, "the round is sealed; retry for the result")
@@ -312,12 +321,6 @@ class RevealReceiver:
         """Write and describe the last chunk of `upload`, and copy it."""
         context, store, round_number = self._context, self._context.store, upload.key[0]
         arrival_ms = self._arrivals_ms[upload.key]
-        if reveal.is_handed_off:
-            await context.wait_for_status(
-                lambda item: _is_sealed(item, round_number), timing.HAND_OFF_S
-            )
-            if await self._check_reveal(upload.message):
-                return None
         describer = upload.start_description(await context.wait_for_seeds(round_number))
         with self._copier.backlog.track_operation(reveal.copies, reveal.read_lag_s):
             blob = upload.file.get_blob()
@@ -389,6 +392,7 @@ class RevealReceiver:
                     self._arrivals_ms.pop(key, None)
                     if reveal.copy_scope and not reveal.copy_scope.expired():
                         reveal.copy_scope.reschedule(0)
+            self._allowances.clear_uploads(_get_sealed_number(status))
             if status.phase is not Phase.REVEAL:
                 self._forwarded_keys.clear()
             await self._context.wait_for_change(status.version)
@@ -417,18 +421,20 @@ class RevealReceiver:
             self._heartbeats.is_connected and not self._context.is_slow,
             remaining_ms,
             self._heartbeats.planner.worker_contact_ms,
-            self._heartbeats.planner.allowances.has_allowance(key),
-            self._redirects.backlog_ms if reveal and reveal.copies in self._copier.backlog else 0,
+            self._allowances.has_allowance(key) or bool(reveal and self._copier.backlog.is_shared),
             reveal is not None and "copies" in reveal.timer.stages_ms,
+            self._proofs.issue_proof(key) if reveal or upload else "",
+            self._heartbeats.planner.interrupted_ms,
         )
-
-    def _count_uncopied_reveals(self) -> int:
-        return sum(reveal.copy_scope is not None for reveal in self._stamped.values())
 
     def _lower_stamp(self, key: RevealKey, arrival_ms: int) -> None:
         if key in self._arrivals_ms:  # else the round is sealed
             self._arrivals_ms[key] = min(self._arrivals_ms[key], arrival_ms)
 
 
+def _get_sealed_number(status: Status) -> int:
+    return status.round_number - (status.phase in (Phase.COMMIT, Phase.REVEAL))
+
+
 def _is_sealed(status: Status, round_number: int) -> bool:
-    return round_number <= status.round_number - (status.phase in (Phase.COMMIT, Phase.REVEAL))
+    return round_number <= _get_sealed_number(status)

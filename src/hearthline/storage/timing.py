@@ -6,7 +6,6 @@ RATE_WINDOW_S = 0.25  # rates are averaged over a few round trips between contin
 STATUS_LAG_S = 0.4  # by which a client may learn of a status before this node does
 COPY_BACKLOG_S = 1.2  # of link time in concurrent reveals; with more, all finish late together
 MAX_EARLY_COPY_S = 2.0  # by which a copy begins before the expected end of its reveal
-HAND_OFF_S = 2.0  # for a new connection between continents, an upload, its copies and the log
 COPY_HEDGE_S = 0.4  # near the deadline; twice a distant copy with its fsync
 COPY_BATCH_S = 0.1  # that small updates wait for the previous batch: a distant round trip
 DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
@@ -15,6 +14,7 @@ DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
 LINK_PROBE_S = 0.005  # of link time; a link that is 100 times too slow then needs twice the lag
 LINK_PROBE_LAG_S = 0.25  # exceeds TCP's least retransmission timeout
 LINK_PROBE_INTERVAL_S = 5.0  # from send-by until finality, probes follow `CHECK_INTERVAL_S` instead
+LOAD_PROBE_INTERVAL_S = 1.5  # while reveals use an eighth of the declared rate, but do not fill it
 
 # Disk probes
 DISK_PROBE_LAG_S = 0.25  # of a health check or a probe, after which the peers are compared

@@ -1,6 +1,7 @@
 """Bounds the reveals that a node stores before it knows that they have a commitment."""
 
 import asyncio
+from collections.abc import Callable
 from typing import Any
 
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -19,9 +20,16 @@ class UncheckedLimit:
         self._sizes: dict[asyncio.Task[Any], int] = {}  # by check
         self._total_size = 0
 
-    async def reserve_bytes(self, check: asyncio.Task[Any], size: int) -> None:
-        """Count `size` further bytes until `check` is done, or raise `overloaded`."""
+    async def reserve_bytes(
+        self, check: asyncio.Task[Any], size: int, has_receipt: Callable[[], bool] = bool
+    ) -> None:
+        """Count `size` further bytes until `check` is done, or raise `overloaded`.
+
+        An upload that `has_receipt` for its commit is exempt: the round's slots bound those.
+        """
         if not check.done() and not self._has_capacity(check, size):
+            if has_receipt():
+                return
             await asyncio.wait([check], timeout=LOG_TIMEOUT_S)
         if check.done():
             return

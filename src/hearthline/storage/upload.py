@@ -10,6 +10,7 @@ from blake3 import blake3
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
+from hearthline.storage.allowances import UploadAllowances
 from hearthline.storage.bodies import check_header
 from hearthline.storage.context import NodeContext, RoundSeeds
 from hearthline.storage.description import UpdateDescriber, find_update_layout
@@ -128,15 +129,18 @@ class Upload:
 class IncompleteUploads:
     """Keeps at most `max_interrupted_count` uploads without a request, for their resumption."""
 
-    def __init__(self, context: NodeContext, max_interrupted_count: int) -> None:
+    def __init__(
+        self, context: NodeContext, allowances: UploadAllowances, max_interrupted_count: int
+    ) -> None:
         self.uploads: dict[RevealKey, Upload] = {}
         # Of those without a request, oldest first. A refusal of the check still drops the upload.
         self.prechecks: dict[RevealKey, Precheck] = {}
         self._context = context
+        self._allowances = allowances
         self._max_interrupted_count = max_interrupted_count
 
-    def open_upload(self, message: Signed[Reveal], offset: int) -> Upload:
-        """Return the upload that continues at `offset`; at 0, a new one."""
+    def open_upload(self, message: Signed[Reveal], offset: int, arrival_ms: int) -> Upload:
+        """Return the upload that continues at `offset`; at 0, a new one from `arrival_ms` on."""
         upload = self.uploads.get(get_reveal_key(message))
         received_size = upload.file.size if upload and upload.message.body == message.body else 0
         if offset > received_size:
@@ -149,6 +153,7 @@ class IncompleteUploads:
             self.drop_upload(upload, "a newer request restarted this upload")
         upload = Upload(self._context, message)
         self.uploads[upload.key] = upload
+        self._allowances.open_upload(upload.key, message.body.size, arrival_ms)
         return upload
 
     def keep_for_resumption(self, upload: Upload, precheck: Precheck) -> None:
@@ -162,6 +167,7 @@ class IncompleteUploads:
         """Delete `upload` unless it is complete, and refuse its request with `reason`."""
         if self.uploads.get(upload.key) is upload:
             del self.uploads[upload.key]
+            self._allowances.close_upload(upload.key)
             self._cancel_precheck(upload)
             upload.interrupt_request(reason)
             upload.close()

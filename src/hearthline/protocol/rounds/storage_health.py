@@ -48,6 +48,7 @@ class HeartbeatState(msgspec.Struct):
     lost_upload_count: int = 0  # heartbeats that reported lost uploads or an interruption
     host: str | msgspec.UnsetType = msgspec.UNSET
     is_stopped: bool = False  # since then, its port has accepted no connection
+    probed_ms: int = 0  # the start of the latest probe that showed that
 
 
 class StorageHealth(msgspec.Struct, dict=True):
@@ -91,7 +92,7 @@ class StorageHealth(msgspec.Struct, dict=True):
     def process_stop(self, entry: StorageStopped) -> None:
         """Record that no seal needs to wait for the node while it is silent."""
         if node := self.nodes.get(entry.node):
-            node.is_stopped = True
+            node.is_stopped, node.probed_ms = True, max(node.probed_ms, entry.probed_ms)
 
     def get_down_nodes(self, timeout_ms: int) -> tuple[str, ...]:
         """Return the nodes whose last heartbeat is older than `timeout_ms`."""

@@ -1,7 +1,7 @@
 """A round's deadlines, their extension by outages, and the seal."""
 
 from collections import Counter
-from collections.abc import Collection, Iterable
+from collections.abc import Collection, Iterable, Mapping
 
 from msgspec.structs import replace
 
@@ -18,7 +18,14 @@ from hearthline.protocol.rounds.storage_health import (
 )
 
 MAX_RETRY_PERIODS = 4  # per window; a further outage adds only its own duration
-MAX_ALLOWANCE_MS = 300_000  # past the reveal deadline, for uploads on congested storage links
+MIN_ALLOWANCE_LIMIT_MS = 300_000
+
+_ALLOWANCE_WINDOW_COUNT = 10
+
+
+def compute_allowance_limit_ms(parameters: Parameters) -> int:
+    """Return for how long past the reveal deadline an upload that storage delays may end."""
+    return max(MIN_ALLOWANCE_LIMIT_MS, _ALLOWANCE_WINDOW_COUNT * parameters.reveal_window_ms)
 
 
 def compute_retry_margin_ms(parameters: Parameters, window_ms: int) -> int:
@@ -58,6 +65,7 @@ class Windows:
         self._absent_nodes = self._get_down_nodes()  # workers do not use them
         self._unrevealed_keys: set[PublicKey] = set()
         self._commit_count = 0
+        self._commit_drain_ms = 0  # the time left for live nodes to log their timely commits
         self._pending_keys: dict[str, set[PublicKey]] = {}  # of each node that has closed
         self._commit_close_ms = 0  # the latest, once the commit deadline is final
         self._minority_ms = 0  # for which only a write quorum has been up
@@ -66,7 +74,9 @@ class Windows:
         self._are_stops_credible = True  # not if the log itself may have been cut off
         self._cut_ms = 0  # of the open window, for which stops have left no quorum
         self._cut_end_ms = 0  # of the latest long one that was over by the reveals' send-by time
-        self._reconnections_ms: dict[str, int] = {}  # the same, as each node reports it
+        self._early_cuts: dict[str, list[Interval]] = {}  # the same, as each node reports them
+        self._latest_heartbeats: dict[str, HeartbeatEntry] = {}  # by `sent_ms`
+        self._resend_ms = 0  # the time left for the delayed reveals of a node that has lost them
         opened_ms = self.deadlines.commit_deadline_ms - self._parameters.commit_window_ms
         self._start_phase(Phase.COMMIT, opened_ms)
 
@@ -101,6 +111,8 @@ class Windows:
             self._cut_ms = 0
         elif self._phase is Phase.REVEAL and end_ms < self.deadlines.send_by_ms:
             self._cut_ms, self._cut_end_ms = 0, end_ms
+        self._resend_ms = max(0, self._resend_ms - uptime_ms)
+        self._commit_drain_ms = max(0, self._commit_drain_ms - uptime_ms)
         overtime_ms = max(0, min(uptime_ms, end_ms - self._deadline_ms))
         self._drain_idle_ms = self._drain_idle_ms + overtime_ms if has_write_quorum else 0
         # Reveals need no log, once the workers have learned that the commits are closed.
@@ -124,14 +136,24 @@ class Windows:
         if intervals:
             intervals += self._interruptions.get(name, ())
             self._interruptions[name] = merge_intervals(intervals)
-        if self._phase is Phase.REVEAL and entry.reconnected_ms > self._commit_close_ms:
-            self._reconnections_ms[name] = min(entry.reconnected_ms, now_ms)
+        cut, cuts = entry.early_cut, self._early_cuts.get(name, [])
+        if self._phase is Phase.REVEAL and cut and self._commit_close_ms < cut[1] <= now_ms:
+            self._early_cuts[name] = merge_intervals([*cuts, cut])
+        if entry.has_lost_uploads and self._has_delayed_reveals(name):
+            age_ms = self._storage.nodes[name].heartbeat_age_ms
+            self._resend_ms = max(self._resend_ms, self._resend_timeout_ms - age_ms)
+        latest = self._latest_heartbeats.get(name)
+        if is_latest := latest is None or entry.sent_ms > latest.sent_ms or entry.has_lost_uploads:
+            self._latest_heartbeats[name] = entry
         is_current = is_heartbeat_current(
             entry.acknowledged_ms, deadline_ms, now_ms, self._parameters
         )
         if is_current and min(entry.drained_ms, now_ms) > deadline_ms:
-            keys = self._pending_keys.get(name, self._unrevealed_keys)
+            keys = self._unrevealed_keys  # an upload may move to a node that has closed
+            keys = keys if is_latest else self._pending_keys.get(name, keys)
             self._pending_keys[name] = keys.intersection(entry.pending_keys)
+        elif is_latest and entry.has_delayed_uploads and self._is_drained(name):
+            del self._pending_keys[name]  # they are too many to list
 
     def process_reveal(self, key: PublicKey) -> None:
         """Stop waiting for the reveal of `key`, whichever node has logged it."""
@@ -143,14 +165,18 @@ class Windows:
 
         `is_congested` says whether the downlinks of most storage hosts are.
         """
-        allowance_ms = self.upload_grace_ms + is_congested * MAX_ALLOWANCE_MS
+        allowance_ms = self.upload_grace_ms
+        if is_congested or (now_ms > self._deadline_ms and self._has_delayed_uploads()):
+            allowance_ms += compute_allowance_limit_ms(self._parameters)
         if now_ms <= self._deadline_ms + allowance_ms and self._has_pending_reveal():
             self._drain_idle_ms = 0
         if self.is_reveal_deadline_final:
             return
         self._count_storage_outages(now_ms)
+        if self._phase is Phase.REVEAL and self._is_commit_drain_awaited():
+            self._restore_reveal_window(ExtensionCause.NO_WRITE_QUORUM, now_ms)
         if now_ms <= self._deadline_ms:
-            self.upload_grace_ms = self._compute_upload_grace_ms()
+            self.upload_grace_ms = self._compute_upload_grace_ms(now_ms)
         if (delay_ms := now_ms - self._deadline_ms) <= 0 or not self._is_deadline_closed():
             return
         if self._phase is Phase.REVEAL and self._may_cut_hide_workers():
@@ -164,17 +190,17 @@ class Windows:
             return
         had_log_gap = self._drain_idle_ms < delay_ms
         self._start_phase(Phase.REVEAL, now_ms)
-        self._commit_close_ms = now_ms + self._margin_ms // 4
-        if delay_ms > self._margin_ms:  # no worker could reveal in that part of its window
-            cause = ExtensionCause.LOG_OUTAGE if had_log_gap else ExtensionCause.NO_WRITE_QUORUM
-            self._move_deadlines(cause, delay_ms, now_ms)
+        self._commit_close_ms = now_ms + max(self._margin_ms // 4, self._margin_ms - delay_ms)
+        self._commit_drain_ms = self._parameters.drain_timeout_ms
+        cause = ExtensionCause.LOG_OUTAGE if had_log_gap else ExtensionCause.NO_WRITE_QUORUM
+        self._restore_reveal_window(cause, now_ms)
 
     def is_commit_close_due(self, now_ms: int) -> bool:
         """Return whether the commit deadline is final, and the other nodes had time to close it.
 
-        They may hold timely commits. That wait is brief, since it shortens the reveal window.
+        They may hold timely commits. A silent one is awaited until it is down, within the margin.
         """
-        if self._phase is Phase.COMMIT:
+        if self._phase is Phase.COMMIT or self._is_commit_drain_awaited():
             return False
         undrained_nodes = self._storage.get_undrained_nodes(self.deadlines.commit_deadline_ms)
         return now_ms > self._commit_close_ms or self._get_down_nodes().issuperset(undrained_nodes)
@@ -207,18 +233,15 @@ class Windows:
         """Note that the commits close, and which `keys` have committed."""
         self._unrevealed_keys, self._commit_close_ms = set(keys), now_ms
         self._commit_count = len(self._unrevealed_keys)
+        self._commit_drain_ms = 0
 
     def list_draining_nodes(self) -> list[str]:
         """Return the nodes that may still log a timely reveal."""
-        timeout_ms = compute_connection_timeout_ms(self._parameters)
         return [
             name
-            for name, node in self._storage.nodes.items()
+            for name in self._storage.nodes
             if self._unrevealed_keys
-            and not (name in self._absent_nodes or self._is_drained(name))
-            and not (
-                self._are_stops_credible and node.is_stopped and node.heartbeat_age_ms > timeout_ms
-            )
+            and not (name in self._absent_nodes or self._is_drained(name) or self._is_gone(name))
         ]
 
     def is_seal_due(self) -> bool:
@@ -226,7 +249,8 @@ class Windows:
         if not self.is_reveal_deadline_final or self._count_missing_nodes():
             return False
         has_timed_out = self._drain_idle_ms > self._parameters.drain_timeout_ms
-        return has_timed_out or not self.list_draining_nodes()
+        is_resend_awaited = self._resend_ms and self._unrevealed_keys
+        return not is_resend_awaited and (has_timed_out or not self.list_draining_nodes())
 
     def describe_missing_quorum(self) -> str | None:
         """Return which storage nodes the open window or a write quorum lacks, if any."""
@@ -261,6 +285,11 @@ class Windows:
         return compute_retry_margin_ms(self._parameters, self._window_ms)
 
     @property
+    def _resend_timeout_ms(self) -> int:
+        """For workers to leave a failed node, which they first take for a busy one."""
+        return 2 * self._margin_ms
+
+    @property
     def _is_cut_long(self) -> bool:
         """Whether it has lasted about `storage_timeout_ms`; its stops are logged after half."""
         return self._cut_ms > self._parameters.storage_timeout_ms // 2
@@ -285,6 +314,18 @@ class Windows:
         up_count = self._storage.count_hosts(self._storage.nodes.keys() - self._get_down_nodes())
         return max(0, self._write_quorum - up_count)
 
+    def _is_commit_drain_awaited(self) -> bool:
+        """Return whether a live node has reported since the deadline that it still has commits."""
+        deadline_ms, timeout_ms = (
+            self.deadlines.commit_deadline_ms,
+            self._parameters.storage_timeout_ms,
+        )
+        return self._commit_drain_ms > 0 and any(
+            node.drained_ms <= deadline_ms < node.heartbeat_ms
+            and node.heartbeat_age_ms <= timeout_ms
+            for node in self._storage.nodes.values()
+        )
+
     def _may_cut_hide_workers(self) -> bool:
         """After a cut, most reveals must confirm that the nodes' workers were not inside it."""
         return self._is_cut_long and self._are_most_reveals_missing()
@@ -293,17 +334,56 @@ class Windows:
         return 2 * len(self._unrevealed_keys) > self._commit_count
 
     def _has_pending_reveal(self) -> bool:
-        return not all(map(self._is_drained, self._pending_keys))
+        return not all(map(self._is_drained, self._pending_keys)) or self._has_delayed_uploads()
 
-    def _compute_upload_grace_ms(self) -> int:
+    def _has_delayed_uploads(self) -> bool:
+        """Return whether a live node still receives an upload within its allowance."""
+        return self._phase is not Phase.COMMIT and any(
+            entry.has_delayed_uploads
+            and name in self._storage.nodes
+            and self._storage.nodes[name].heartbeat_age_ms <= self._parameters.storage_timeout_ms
+            and not self._is_drained(name)
+            for name, entry in self._latest_heartbeats.items()
+        )
+
+    def _has_delayed_reveals(self, name: str) -> bool:
+        """Return whether the workers of `name` would need time past the deadline if it failed."""
+        entry = self._latest_heartbeats.get(name)
+        return entry is not None and (entry.has_delayed_uploads or entry.has_delayed_reveals)
+
+    def _is_gone(self, name: str) -> bool:
+        """Return whether `name` has taken no connection since the deadline, and no worker waits."""
+        node, timeout_ms = (
+            self._storage.nodes[name],
+            compute_connection_timeout_ms(self._parameters),
+        )
+        timeout_ms = self._resend_timeout_ms if self._has_delayed_reveals(name) else timeout_ms
+        is_stopped = node.is_stopped and node.probed_ms >= self._deadline_ms
+        return self._are_stops_credible and is_stopped and node.heartbeat_age_ms > timeout_ms
+
+    def _compute_upload_grace_ms(self, now_ms: int) -> int:
         """If an early cut may have kept workers from a quorum, let them reconnect and restart."""
         ends_ms = [self._cut_end_ms * self._are_most_reveals_missing()]
-        if self._reconnections_ms:
-            faulty_names = self._get_down_nodes().union(self._reconnections_ms, self._interruptions)
-            if not self._is_quorum(self._storage.nodes.keys() - faulty_names):
-                ends_ms += self._reconnections_ms.values()
+        if self._early_cuts:
+            outages = self._find_outages(now_ms, self._early_cuts)
+            ends_ms += [
+                end_ms
+                for cuts in self._early_cuts.values()
+                for start_ms, end_ms in cuts
+                if any(start_ms <= outage[1] and outage[0] <= end_ms for outage in outages)
+            ]
         retry_ms = self._margin_ms + self._window_ms
         return max(0, max(ends_ms) + retry_ms - self._deadline_ms) if any(ends_ms) else 0
+
+    def _find_outages(self, now_ms: int, cuts: Mapping[str, list[Interval]]) -> list[Interval]:
+        """Return when the interruptions and `cuts` left no quorum. A down node reports none."""
+        nodes, down_nodes = self._storage.nodes, self._get_down_nodes()
+        if self._is_quorum(nodes.keys() - down_nodes - self._interruptions.keys() - cuts.keys()):
+            return []
+        intervals = {name: self._interruptions.get(name, []) + cuts.get(name, []) for name in nodes}
+        for name in down_nodes:
+            intervals[name].append(self._get_silence(name, now_ms))
+        return find_outages(intervals, self._storage.get_host, self._compute_quorum())
 
     def _is_drained(self, name: str) -> bool:
         # `isdisjoint` would scan the emptied table of `_unrevealed_keys`, which stays large.
@@ -324,7 +404,10 @@ class Windows:
         """Return the interruption of a node that has lost whatever it has not logged."""
         start_ms = self._storage.nodes[name].heartbeat_ms
         start_ms = min(now_ms, start_ms + compute_heartbeat_lag_ms(self._parameters))
-        return (start_ms if self._is_drained(name) else min(start_ms, self._deadline_ms), now_ms)
+        may_resend = self._has_delayed_reveals(name) and now_ms - start_ms < self._resend_timeout_ms
+        if not (self._is_drained(name) or may_resend):
+            start_ms = min(start_ms, self._deadline_ms)
+        return start_ms, now_ms
 
     def _start_phase(self, phase: Phase, now_ms: int) -> None:
         self._phase = phase
@@ -334,19 +417,14 @@ class Windows:
         self._pending_keys, self._is_in_outage = {}, False
 
     def _count_storage_outages(self, now_ms: int) -> None:
-        """Count the outages that the reports show. A node that is down cannot report its own."""
+        """Count the outages that the reports show."""
         nodes, down_nodes = self._storage.nodes, self._get_down_nodes()
         are_abandoned = self._minority_ms > self._parameters.drain_timeout_ms
         # A silent majority may only be busy or lack the log, and still receive reveals.
         may_be_receiving = self._phase is Phase.REVEAL and not are_abandoned
         if may_be_receiving and not self._is_quorum(nodes.keys() - down_nodes):
             return
-        outages: list[Interval] = []
-        if not self._is_quorum(nodes.keys() - down_nodes - self._interruptions.keys()):
-            interruptions = {name: self._interruptions.get(name, []) for name in nodes}
-            for name in down_nodes:
-                interruptions[name] = [*interruptions[name], self._get_silence(name, now_ms)]
-            outages = find_outages(interruptions, self._storage.get_host, self._compute_quorum())
+        outages = self._find_outages(now_ms, {})
         for start_ms, end_ms in outages:
             is_brief = end_ms - start_ms <= self._margin_ms < self._deadline_ms - end_ms
             if not (is_brief and self._phase is Phase.COMMIT):  # commits can still be repeated
@@ -378,6 +456,11 @@ class Windows:
             deadline_ms = max(deadline_ms, retry_ms)
         self._counted_until_ms = end_ms
         self._move_deadlines(cause, deadline_ms - self._deadline_ms, previous_ms)
+
+    def _restore_reveal_window(self, cause: ExtensionCause, now_ms: int) -> None:
+        """No worker can reveal until the commits close, and the margin covers only a short wait."""
+        if (delay_ms := now_ms + self._window_ms - self._deadline_ms) > self._margin_ms:
+            self._move_deadlines(cause, delay_ms, now_ms)
 
     def _move_deadlines(self, cause: ExtensionCause, duration_ms: int, previous_ms: int) -> None:
         deadlines = self.deadlines

@@ -1,0 +1,65 @@
+"""Lets an upload that moves from a failed node keep the time at which it began.
+
+The first node signs that time with the round's secret, and the next checks that it has failed.
+"""
+
+import asyncio
+import hmac
+import re
+
+from hearthline.client.failover import REQUEST_ERRORS
+from hearthline.client.reveal_sender import UploadState
+from hearthline.protocol.crypto import encode_tagged
+from hearthline.storage.allowances import UploadKey, UploadStart
+from hearthline.storage.context import NodeContext
+from hearthline.storage.heartbeat import HeartbeatLogger
+from hearthline.storage.reachability import NODE_STATE_PATH
+from hearthline.timing import NODE_TIMEOUT_S
+
+_PROOF_PATTERN = re.compile(r"([0-9]{1,18})\.([0-9]{1,18})\.([0-9a-f]{64})\.(.+)")
+
+
+class StartProofs:
+    """Issues and redeems `UploadState.start_proof`."""
+
+    def __init__(self, context: NodeContext, heartbeats: HeartbeatLogger) -> None:
+        self._context = context
+        self._heartbeats = heartbeats
+        self._allowances = heartbeats.planner.allowances
+
+    def issue_proof(self, key: UploadKey) -> str:
+        """Return the proof for the upload `key`, or "" unless that is timely at its pace."""
+        now_ms = self._context.coordinator.get_max_pool_time_ms()
+        start = self._allowances.get_start(key, now_ms) if now_ms else None
+        if start is None or not (mac := self._compute_mac(key, start, self._context.name)):
+            return ""
+        return f"{start.start_ms}.{start.issued_ms}.{mac}.{self._context.name}"
+
+    def redeem_proof(self, key: UploadKey, proof: str) -> None:
+        """Credit the open upload `key` with its lost time. An invalid `proof` has no effect."""
+        if match := _PROOF_PATTERN.fullmatch(proof):
+            start, name = UploadStart(int(match[1]), int(match[2])), match[4]
+            is_valid = hmac.compare_digest(match[3], self._compute_mac(key, start, name))
+            if is_valid and self._allowances.claim_start(key, start):
+                self._context.start_task(self._decide_claim(key, name, start.issued_ms))
+
+    def _compute_mac(self, key: UploadKey, start: UploadStart, name: str) -> str:
+        if not (seeds := self._context.get_seeds(key[0])):
+            return ""
+        data = encode_tagged("upload-start", *key, *start, name)
+        return hmac.new(seeds.checksum.encode(), data, "sha256").hexdigest()
+
+    async def _decide_claim(self, key: UploadKey, name: str, issued_ms: int) -> None:
+        self._allowances.decide_claim(key, await self._has_node_failed(name, issued_ms))
+
+    async def _has_node_failed(self, name: str, since_ms: int) -> bool:
+        peers = self._context.peers
+        if name in peers.health.down_names | peers.health.slow_names:
+            return True
+        try:
+            async with asyncio.timeout(NODE_TIMEOUT_S):
+                state = await peers.send_request(name, "GET", NODE_STATE_PATH, UploadState)
+        except REQUEST_ERRORS:
+            return True
+        lacks_log = self._heartbeats.is_connected and not state.is_connected
+        return lacks_log or state.interrupted_ms >= since_ms
