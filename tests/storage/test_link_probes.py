@@ -155,7 +155,7 @@ def test_busy_link_sends_no_probe(monkeypatch):
         lambda pernic: {"eth0": SimpleNamespace(bytes_sent=sent_size)},
     )
     context = SimpleNamespace(parameters=Parameters(), store=SimpleNamespace(disk=None))
-    monitor, sizes = link_probes.LinkMonitor(context, None, None), []
+    monitor, sizes = link_probes.LinkMonitor(context, None, float), []
     for time_s, sent_size in enumerate([0, 10**6, 10**8]):  # noqa: B007
         sizes.append(monitor.choose_probe_size())
     assert sizes == [500_000, 500_000, 0]
@@ -174,7 +174,7 @@ async def test_headers_of_a_probe_are_written_before_its_body(monkeypatch):
     writer = StreamWriter(protocol, asyncio.get_running_loop())
     context = SimpleNamespace(parameters=Parameters(), store=SimpleNamespace(disk=None))
     request = make_mocked_request("GET", link_probes.LINK_PROBE_PATH, writer=writer)
-    await link_probes.LinkMonitor(context, None, None).send_probe(request)
+    await link_probes.LinkMonitor(context, None, float).send_probe(request)
     headers, body = writes
     assert headers.startswith(b"HTTP/1.1 200") and headers.endswith(b"\r\n\r\n")
     assert body == bytes(500_000)
@@ -194,7 +194,7 @@ async def test_source_is_slow_although_its_full_link_also_delays_the_headers(mon
         status=SimpleNamespace(phase=Phase.COMMIT),
         store=SimpleNamespace(disk=None),
     )
-    monitor = link_probes.LinkMonitor(context, None, None)
+    monitor = link_probes.LinkMonitor(context, None, float)
     monitor._latencies_s["storage-1"] = 0.0
     assert (await monitor._find_lag("storage-1")).is_link_idle
 
@@ -211,7 +211,7 @@ async def test_lag_on_a_busy_downlink_neither_accuses_nor_clears_a_source(monkey
         status=SimpleNamespace(phase=Phase.COMMIT),
         store=SimpleNamespace(disk=None),
     )
-    monitor = link_probes.LinkMonitor(context, None, None)
+    monitor = link_probes.LinkMonitor(context, None, float)
     monkeypatch.setattr(monitor._received, "measure_rate", lambda: 0)
     monitor._lags[0] = await monitor._find_lag("storage-1") if is_known else None
     monkeypatch.setattr(monitor._received, "measure_rate", lambda: 10**9)

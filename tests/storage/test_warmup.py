@@ -25,5 +25,5 @@ async def test_first_warmup_precedes_the_first_reveal_window(monkeypatch):
     monkeypatch.setattr(warmup, "run_warmups", record_warmup)
     monkeypatch.setattr(warmup.ConnectionWarmer, "_list_warmups", lambda _: [])
     with pytest.raises(IndexError):  # after the last phase
-        await warmup.ConnectionWarmer(context, None, None).warm_peers()
+        await warmup.ConnectionWarmer(context, None, None, None).warm_peers()
     assert warmed_phases == [Phase.COMMIT, Phase.REVEAL, Phase.REVEAL]

@@ -176,7 +176,7 @@ class RevealSender(ABC):
         return state
 
     async def _send_data(self, transfer: Transfer, query: str) -> Signed[Receipt]:
-        """Upload to one node, and resume while each connection advances it or the node delays it."""
+        """Upload to one node, and resume while each connection advances or is delayed."""
         offset = 0
         while True:
             try:

@@ -83,6 +83,11 @@ class UploadAllowances:
         self._probed_ms = 0.0  # the further time for which those bytes fill a probed link
         self._ms_per_byte = 0.0  # that an upload earns, by the latest tick with a full link
 
+    @property
+    def has_many_uploads(self) -> bool:
+        """Whether their flows would make a probe lag if they filled the link."""
+        return len(self._open_clocks) >= _MAX_RATE_RATIO
+
     def open_upload(self, key: UploadKey, total_size: int, arrival_ms: int) -> None:
         """Start the clock of `key` at the arrival of its request, unless it has one."""
         clock = self._clocks.get(key)

@@ -47,7 +47,7 @@ class NodeComponents:
         )
         self.sender = BlobSender(context, transfers, relay, previews, bucket)
         self.means = MeanSender(context, relay, self.sender)
-        self.warmer = ConnectionWarmer(context, replicator, self.sender)
+        self.warmer = ConnectionWarmer(context, replicator, self.sender, ingress.record_bytes)
         self.links = LinkMonitor(context, self.heartbeats, ingress.get_rate)
         self.sums = SumReceiver(context, transfers)
         self.models = ModelBuilder(context, relay, replicator)

@@ -228,7 +228,8 @@ class LinkMonitor:
             return timing.LINK_PROBE_INTERVAL_S
         if context.coordinator.get_pool_time_ms() >= status.send_by_ms:
             return 0.0
-        return timing.LOAD_PROBE_INTERVAL_S if self._may_be_full() else timing.LINK_PROBE_INTERVAL_S
+        is_busy = self._may_be_full() or self._heartbeats.planner.allowances.has_many_uploads
+        return timing.LOAD_PROBE_INTERVAL_S if is_busy else timing.LINK_PROBE_INTERVAL_S
 
     def _may_be_full(self) -> bool:
         """Return whether reveals could fill a link that is slower than `storage_bytes_per_s`."""
@@ -263,6 +264,7 @@ class LinkMonitor:
                     return None
                 size = max(TLS_RECORD_SIZE, response.content.total_bytes)
                 is_link_idle = self._received.measure_rate() < self._min_bytes_per_s
+                is_link_idle &= not self._is_loaded()
                 return _Lag(name, size / (time.monotonic() - start_s), is_link_idle)
         return default
 

@@ -14,7 +14,7 @@ DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
 LINK_PROBE_S = 0.005  # of link time; a link that is 100 times too slow then needs twice the lag
 LINK_PROBE_LAG_S = 0.25  # exceeds TCP's least retransmission timeout
 LINK_PROBE_INTERVAL_S = 5.0  # from send-by until finality, probes follow `CHECK_INTERVAL_S` instead
-LOAD_PROBE_INTERVAL_S = 1.5  # while reveals use an eighth of the declared rate, but do not fill it
+LOAD_PROBE_INTERVAL_S = 1.5  # while many reveals arrive, but do not fill the declared rate
 
 # Disk probes
 DISK_PROBE_LAG_S = 0.25  # of a health check or a probe, after which the peers are compared

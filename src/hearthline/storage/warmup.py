@@ -1,6 +1,6 @@
 """Both sides of the transfers that take new connections past TCP's slow start."""
 
-from collections.abc import AsyncGenerator
+from collections.abc import AsyncGenerator, Callable
 from typing import Annotated
 from weakref import WeakKeyDictionary
 
@@ -9,7 +9,7 @@ from aiohttp import web
 
 from hearthline import service
 from hearthline.client.storage_transport import CHUNK_SIZE
-from hearthline.client.warmup import MAX_WARMUP_SIZE, Warmup, run_warmups
+from hearthline.client.warmup import MAX_WARMUP_SIZE, PEER_WARMUP_PATH, Warmup, run_warmups
 from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
 from hearthline.protocol.placement import MIN_RELAY_FAN_OUT
 from hearthline.protocol.records import Phase
@@ -20,6 +20,7 @@ from hearthline.storage.reads import BlobSender
 from hearthline.storage.replication import Replicator
 
 _SUBSTITUTE_CONNECTION_COUNT = 5  # to the first substitute in each site
+_MAX_LINK_S = 0.6  # for the warm-ups of copies, with which the first reveals share the link
 _ZEROS = memoryview(bytes(CHUNK_SIZE))
 
 
@@ -30,7 +31,14 @@ class _WarmupQuery(msgspec.Struct, frozen=True):
 class ConnectionWarmer:
     """Answers warm-up requests, and warms the connections on which a round waits."""
 
-    def __init__(self, context: NodeContext, replicator: Replicator, sender: BlobSender) -> None:
+    def __init__(
+        self,
+        context: NodeContext,
+        replicator: Replicator,
+        sender: BlobSender,
+        record_bytes: Callable[[int], None],
+    ) -> None:
+        self._record_bytes = record_bytes  # of a peer, which share the link with reveals
         self._context = context
         self._replicator = replicator
         self._sender = sender
@@ -44,8 +52,9 @@ class ConnectionWarmer:
     async def answer_request(self, request: web.Request) -> web.StreamResponse:
         """Discard the body, and send `size` zeros unless the connection has already had as many."""
         size = min(service.read_parameters(request, _WarmupQuery).size, self._mean_size)
-        async for _ in read_chunks(request, min(request.content_length or 0, MAX_WARMUP_SIZE)):
-            pass
+        async for chunk in read_chunks(request, min(request.content_length or 0, MAX_WARMUP_SIZE)):
+            if request.path == PEER_WARMUP_PATH:
+                self._record_bytes(len(chunk))
         if size <= self._sent_sizes.get(request.task, 0):  # aiohttp runs one task per connection
             return web.Response()
         self._sent_sizes[request.task] = size
@@ -82,4 +91,13 @@ class ConnectionWarmer:
         for index, name in enumerate(targets[: 2 * replica_count if replica_count > 1 else 1]):
             count = MAX_CONCURRENT_COPIES if index < replica_count else _SUBSTITUTE_CONNECTION_COUNT
             warmups[name] = Warmup(name, count, is_for_uploads=True)
-        return [warmup for name, warmup in warmups.items() if name != context.name]
+        warmups.pop(context.name, None)
+        count = max(
+            1, sum(item.connection_count for item in warmups.values() if item.is_for_uploads)
+        )
+        size = min(
+            MAX_WARMUP_SIZE, int(_MAX_LINK_S * context.parameters.storage_bytes_per_s / count)
+        )
+        return [
+            item._replace(size=size) if item.is_for_uploads else item for item in warmups.values()
+        ]
