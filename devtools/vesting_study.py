@@ -16,7 +16,7 @@ from devtools.simulation import world
 from hearthline.protocol.committees.records import AuditResult, AuditTarget
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.ledger.audit_queue import list_audit_queue
-from hearthline.protocol.ledger.refunds import Award
+from hearthline.protocol.ledger.periods import Award
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.shards import Shard

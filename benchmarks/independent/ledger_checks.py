@@ -64,7 +64,7 @@ def replay_ledger(history):
         body = record["body"]
         accounts = totals[number] = copy.deepcopy(totals[history.get_previous_round(number)])
         payout = sum(item["reward"] for item in body["updates"] + body["validators"])
-        refundable_amount += body["refund_inputs"]["claim_amount"]
+        payout += sum(item["deferred_reward"] for item in body["updates"])
         check(
             "vesting", payout <= body["opening"]["reward_budget"], "rewards fit the budget", number
         )
@@ -79,7 +79,7 @@ def replay_ledger(history):
             key, vested, forfeited = transfer["key"], transfer["vested"], transfer["forfeited"]
             accounts[key].update(pending=-vested - forfeited, vested=vested, forfeited=forfeited)
             accounts[key]["pending"] += transfer["refunded"] + transfer["released"]
-            refundable_amount += forfeited - transfer.get("refunded", 0)
+            refundable_amount += forfeited + transfer["dropped"] - transfer["refunded"]
             check("vesting", refundable_amount >= 0, "only losses are refunded", number, transfer)
             if transfer.get("refunded"):
                 has_award = sum(accounts[key].values()) > transfer["refunded"]
@@ -117,20 +117,20 @@ def replay_ledger(history):
 def check_claims(history):
     """Follow each deferred reward until an audit releases it, or its key fails one."""
     check, claims, totals = history.check_promise, defaultdict(dict), {0: Counter()}
-    unspent_amount = 0
     for number, record in history.records.items():
         body, header = record["body"], record["header"]
-        round_reward = body["opening"]["parameters"]["round_reward"]
-        expected = round_reward - min(max(0, -unspent_amount), round_reward // 2)
-        is_repaid = body["opening"]["reward_budget"] == expected
-        check("vesting", is_repaid, "released pay lowers the budget unless it was unspent", number)
+        is_full = body["opening"]["reward_budget"] == body["opening"]["parameters"]["round_reward"]
+        check("vesting", is_full, "released pay lowers no budget", number)
         for transfer in body["transfers"]:
             if transfer["released"]:
                 release_claims(history, claims[transfer["key"]], transfer)
         for update in (item for item in body["updates"] if item["deferred_reward"]):
-            claims[update["commit"]["key"]][number] = update
-        for audit in (item for item in body["audits"] if not item["is_passed"]):
-            claims.pop(audit["target"][1][0], None)
+            is_separate = body["refund_inputs"]["has_separate_claims"]
+            is_separate |= update["deferral_reason"] == "disputed"
+            claims[update["commit"]["key"]][number] = update | {"is_separate": is_separate}
+        for transfer in (item for item in body["transfers"] if item["reason"] == "audit_failed"):
+            amount = sum(i["deferred_reward"] for i in claims.pop(transfer["key"], {}).values())
+            check("vesting", transfer["dropped"] == amount, "a failure drops all claims", transfer)
         released_total = sum(transfer["released"] for transfer in body["transfers"])
         deferred_total = sum(update["deferred_reward"] for update in body["updates"])
         is_summed = (header["released_amount"], header["deferred_amount"]) == (
@@ -138,9 +138,6 @@ def check_claims(history):
             deferred_total,
         )
         check("vesting", is_summed, "the header sums claims and releases", header)
-        payout = sum(item["reward"] for item in body["updates"] + body["validators"])
-        payout += released_total + body["refund_inputs"]["claim_amount"]
-        unspent_amount += round_reward - payout
         totals[number] = Counter(
             {key: sum(i["deferred_reward"] for i in c.values()) for key, c in claims.items()}
         )
@@ -160,8 +157,8 @@ def check_claims(history):
 
 
 def check_refunds(history):
-    """Bound each refund by the key's shortfall from the full rate, and `claim_amount` by those."""
-    check, shortfalls, has_lost_update = history.check_promise, Counter(), False
+    """Bound each refund by the key's shortfall from the full rate."""
+    check, shortfalls = history.check_promise, Counter()
     for number, record in history.records.items():
         body, opening = record["body"], record["body"]["opening"]
         reward = opening["parameters"]["round_reward"]
@@ -176,14 +173,6 @@ def check_refunds(history):
             shortfalls[transfer["key"]] -= transfer["refunded"]
             is_bounded = shortfalls[transfer["key"]] > -1
             check("vesting", is_bounded, "refunds end at the full rate", number, transfer)
-        inputs = body["refund_inputs"]
-        has_lost_update |= bool(record["header"]["failed_audit_count"])
-        max_amount = record["header"]["refunded_amount"] if has_lost_update else 0
-        is_refunded = inputs["claim_amount"] <= max_amount
-        check("vesting", is_refunded, "claim_amount is refunded, and follows a loss", number)
-        if not inputs["period_indexes"]:  # no forfeits are divided
-            is_exact = inputs["claim_amount"] == record["header"]["refunded_amount"]
-            check("vesting", is_exact, "claim_amount is the sum of the repriced claims", number)
 
 
 def check_repricing(history):
@@ -213,7 +202,7 @@ def check_repricing(history):
         return
     expected = sum(sum(price_updates(body, failed_keys)) for body in bodies)
     vested = sum(transfer["vested"] for transfer in transfers)  # also of keys that failed later
-    # Forfeits and claims are refunded separately, and each can leave a negligible rest.
+    # The suspect claims and the other awards can each leave a negligible rest.
     is_repriced = vested >= expected * (1 - 2 * NEGLIGIBLE_SHARE)
     history.check_promise("vesting", is_repriced, "cheaters dilute no pay", vested, expected)
 
@@ -221,11 +210,11 @@ def check_repricing(history):
 def release_claims(history, updates, transfer):
     """Remove from `updates`, a key's deferred ones by round, those that `transfer` releases.
 
-    A disputed sample has its own audit. The others share one, which covers the oldest ones.
+    A separate claim has its own audit. The others share one, which covers the oldest ones.
     """
     audited = updates.get(transfer["audited_round"])
-    numbers = [number for number, item in updates.items() if item["deferral_reason"] != "disputed"]
-    if audited and audited["deferral_reason"] == "disputed":
+    numbers = [number for number, item in updates.items() if not item["is_separate"]]
+    if audited and audited["is_separate"]:
         numbers = [transfer["audited_round"]]
     sums = list(itertools.accumulate(updates[number]["deferred_reward"] for number in numbers))
     amount = transfer["released"]

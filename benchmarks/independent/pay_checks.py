@@ -14,7 +14,6 @@ from benchmarks.independent.behaviors import BEHAVIORS, COPY, FORGED, HONEST, MI
 GAIN_TOLERANCE = 0.02  # of the reference's gain; the pooled gradient is rounded to int16
 PARTIAL_PAY_PERCENT = 90
 MIN_MEDIAN_KEY_COUNT = 3
-TIER_COUNT = 4
 
 
 def check_pay(history):
@@ -124,13 +123,10 @@ def check_gains(history):
             )
 
 
-def get_tier(update):
-    """Return 0 for pending pay, and 1 to 3 for a vetted key's, an untested and a suspect claim."""
-    if not update["deferral_reason"]:
-        return 0
-    if update["standing"] != "unvetted":
-        return 1
-    return 2 if update["deferral_reason"] in ("untested", "accused_row", "disputed") else 3
+def is_suspect(update):
+    """Return whether `update` is an unvetted key's failed test."""
+    has_passed = update["deferral_reason"] in (None, "untested", "accused_row", "disputed")
+    return update["standing"] == "unvetted" and not has_passed
 
 
 def list_paid_credits(body):
@@ -164,24 +160,27 @@ def list_paid_credits(body):
 
 
 def price_updates(body, excluded_keys=()):
-    """Return each update's amount, if it shares the budget with its own and the lower tiers.
+    """Return each update's amount. All have one rate, unless suspect ones exceed their limit.
 
     The check's pools have no `total_budget`.
     """
     opening, updates = body["opening"], body["updates"]
-    reward, budget = (
-        amount - amount * opening["parameters"]["validator_percent"] // 100
-        for amount in (opening["parameters"]["round_reward"], opening["reward_budget"])
-    )
+    budget = opening["parameters"]["round_reward"]
+    budget -= budget * opening["parameters"]["validator_percent"] // 100
+    full_credit = max(1, body["challenge"]["rules"]["full_reward_credit"])
     rows = [
-        (get_tier(update), 0 if update["commit"]["key"] in excluded_keys else credit)
+        (is_suspect(update), 0 if update["commit"]["key"] in excluded_keys else credit)
         for update, credit in zip(updates, list_paid_credits(body), strict=True)
     ]
-    totals = [sum(credit for tier, credit in rows if tier <= last) for last in range(TIER_COUNT)]
-    full_credit = max(1, body["challenge"]["rules"]["full_reward_credit"])
+    totals = [sum(credit for group, credit in rows if group == item) for item in (False, True)]
+    other_amount = sum(budget * credit // full_credit for group, credit in rows if not group)
+    limit = max(budget * opening["max_suspect_percent"] // 100, budget - other_amount)
+    shares = [(budget, sum(totals))] * 2
+    if budget * totals[True] > limit * sum(totals):
+        shares = [(budget - limit, totals[False]), (limit, totals[True])]
     return [
-        min(reward * credit // full_credit, budget * credit // max(1, totals[tier]))
-        for tier, credit in rows
+        min(budget * credit // full_credit, shares[group][0] * credit // max(1, shares[group][1]))
+        for group, credit in rows
     ]
 
 

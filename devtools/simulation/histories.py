@@ -71,6 +71,7 @@ class RandomHistory:
             parameters = replace(parameters, total_budget=parameters.round_reward * 5)
         self.pool = SimulatedPool(validator_count, parameters, seed)
         self.records: list[RoundRecord] = []
+        self._pay_rng = random.Random(f"pay-{seed}")
         self._colluders = frozenset(rng.sample(self.pool.validator_keys, validator_count // 5))
 
     def run_rounds(self, round_count: int = ROUND_COUNT) -> None:
@@ -85,6 +86,7 @@ class RandomHistory:
             pool.propose_entry(entries.SetPaused(False))
             self._change_settings()
             self._start_round()
+            self._change_pay_settings()
             self._finish_round()
             pool.log.clear()
 
@@ -104,6 +106,22 @@ class RandomHistory:
         pool.coalition = Coalition(strategy, self._colluders, frozenset(self._attackers))
         count = rng.choice((0, 0, 1, len(pool.validator_keys) // 5))
         pool.offline = set(rng.sample(pool.validator_keys, count))
+
+    def _change_pay_settings(self) -> None:
+        """Send a command about money during the round. The pool refuses some of them."""
+        rng, state = self._pay_rng, self.pool.machine.pool
+        reward, progress = state.parameters.round_reward, state.progress
+        changes: list[dict[str, int]] = [
+            {"total_budget": rng.randint(progress.spent_amount, progress.committed_amount + 1)},
+            {"total_budget": progress.committed_amount + rng.randint(0, 4 * reward)},
+            {"total_budget": 0},
+            {"round_reward": rng.choice((0, 50, 10**6, 10**9))},
+            {"validator_percent": rng.choice((0, 10, 95, 100))},
+            {"full_reward_worker_count": rng.choice((1, 8, 100))},
+        ]
+        if rng.random() < 0.3:
+            parameters = replace(state.parameters, **rng.choice(changes))
+            self.pool.propose_entry(entries.SetParameters(parameters))
 
     def _start_round(self) -> None:
         pool, rng = self.pool, self._rng

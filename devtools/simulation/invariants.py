@@ -2,6 +2,7 @@
 
 from typing import NamedTuple
 
+from devtools.simulation.pay_invariants import PayState, check_round_pay, check_total_budget
 from hearthline.protocol import entries
 from hearthline.protocol.machine import BatchResult, StateMachine
 from hearthline.protocol.pool_state import PoolState
@@ -35,6 +36,7 @@ def apply_checked_batch(machine: StateMachine, batch: entries.Batch) -> BatchRes
     pool = machine.pool
     position, totals = _get_position(machine), _get_totals(pool)
     deposit_count, is_prepaid = len(pool.deposit_ids), bool(pool.progress.prepaid_amounts)
+    before = PayState.from_pool(pool)
     result = machine.apply_batch(batch)
     _check_position(position, _get_position(machine), batch, result.record)
     change = LedgerTotals(*(b - a for a, b in zip(totals, _get_totals(pool), strict=True)))
@@ -43,11 +45,12 @@ def apply_checked_batch(machine: StateMachine, batch: entries.Batch) -> BatchRes
     # Payouts that a restore has lost stay spent despite a forfeit. Version 1 counted no spending.
     if change.spent > expected.spent and (is_prepaid or _imports_spending(pool, batch)):
         expected = expected._replace(spent=change.spent)
-    if result.record and change.deferred < expected.deferred:  # claims have failed or expired
-        expected = expected._replace(deferred=change.deferred)
     assert change == expected, f"the ledger changed by {change}, expected {expected}"
     if result.record:  # only finality changes accounts, and counting them takes linear time
         _check_accounts(pool)
+        check_round_pay(before, pool, result.record)
+    else:
+        check_total_budget(before, pool, batch)
     return result
 
 
@@ -117,20 +120,21 @@ def _compute_expected_change(record: RoundRecord | None, deposited_amount: int) 
     earned_amount = sum(update.reward for update in body.updates)
     earned_amount += sum(item.refunded + item.released - item.forfeited for item in body.transfers)
     deferred_amount = sum(update.deferred_reward for update in body.updates)
+    deferred_amount -= sum(body.refund_inputs.expired_amounts)
     return LedgerTotals(
         spent=earned_amount + sum(result.reward for result in body.validators),
         pending=earned_amount - sum(transfer.vested for transfer in body.transfers),
-        deferred=deferred_amount - sum(transfer.released for transfer in body.transfers),
+        deferred=deferred_amount - sum(item.released + item.dropped for item in body.transfers),
         staked=deposited_amount - sum(result.slashed for result in body.validators),
     )
 
 
 def _check_accounts(pool: PoolState) -> None:
     vesting = pool.vesting
-    for name, accounts, total in (
-        ("pending_amount", vesting.accounts, vesting.pending_amount),
-        ("deferred_amount", vesting.claims, vesting.deferred_amount),
+    for name, accounts, waived_amounts, total in (
+        ("pending_amount", vesting.accounts, {}, vesting.pending_amount),
+        ("deferred_amount", vesting.claims, vesting.waived_amounts, vesting.deferred_amount),
     ):
-        amounts = [account.amount for account in accounts.values()]
+        amounts = [*(account.amount for account in accounts.values()), *waived_amounts.values()]
         assert min(amounts, default=0) >= 0, f"an account of {name} has {min(amounts)}"
         assert sum(amounts) == total, f"{name} is {total}, but its accounts have {sum(amounts)}"

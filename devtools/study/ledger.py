@@ -16,9 +16,10 @@ from hearthline.protocol.committees.records import AuditResult, AuditTarget, Sam
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.ledger.audit_queue import list_audit_queue
 from hearthline.protocol.ledger.backlog import select_separate_keys
+from hearthline.protocol.ledger.periods import Award
 from hearthline.protocol.ledger.postings import Deferral
-from hearthline.protocol.ledger.refunds import Award
 from hearthline.protocol.ledger.suspects import compute_max_credit
+from hearthline.protocol.ledger.unaudited_claims import end_unaudited_claims
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.records import RoundBody, RoundHeader, RoundOpening
 from hearthline.protocol.rounds.established import EstablishedWorkers
@@ -93,7 +94,9 @@ class StudyLedger(msgspec.Struct):
             awards,
             audits,
             (),
-            separate_keys=select_separate_keys(opening, body.updates, len(vesting.accounts)),
+            separate_keys=select_separate_keys(
+                opening, body.updates, len(vesting.accounts), len(vesting.claims)
+            ),
             deferrals=deferrals,
             max_suspect_credit=compute_max_credit(opening),
         )
@@ -101,7 +104,7 @@ class StudyLedger(msgspec.Struct):
         self.established.add_round(body, header)
         accusers = (key for audit in audits for key in audit.false_accusers)
         self.fallback.finish_round(has_reveals=bool(updates), false_accusers=accusers)
-        vesting.expire_claims(opening, self.established.is_proven)
+        end_unaudited_claims(vesting, opening, self.established.is_proven)
         if any(not item.is_passed and item.target.shard.worker in disputed_keys for item in audits):
             self.fallback.start_fallback(opening.parameters, FallbackReason.FAILED_AUDIT)
         return body

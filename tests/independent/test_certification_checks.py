@@ -135,19 +135,16 @@ def test_larger_release_is_reported(simulated_history):
 
 
 @pytest.mark.parametrize(
-    ("field", "increase"),
-    [(None, 0), ("refunded", 10**6), ("claim_amount", 1), ("claim_amount", -1)],
+    ("field", "increase"), [("refunded", 0), ("refunded", 10**6), ("dropped", 1), ("dropped", -1)]
 )
 def test_wrong_refund_of_claims_is_reported(tmp_path, field, increase):
     study = run_mixed_round(DIVERGED_COPY)
     study.run_remaining_audits()
     history = build_history(tmp_path, study)
-    bodies = (record["body"] for record in history.records.values())
-    body = next(item for item in bodies if item["refund_inputs"]["claim_amount"])
-    for item in (body["refund_inputs"], body["transfers"][-1]):
-        if field in item:
-            item[field] += increase
+    transfers = (item for x in history.records.values() for item in x["body"]["transfers"])
+    next(item for item in transfers if item[field])[field] += increase
     ledger_checks.check_refunds(history)
+    ledger_checks.check_claims(history)
     assert bool(history.violations) == bool(increase)
 
 

@@ -382,14 +382,18 @@ def test_release_needs_the_replays_of_a_first_audit(history):
     assert "replays, expected 6" in forge_record(history, index, (path, lambda items: items[:-1]))
 
 
-def test_released_pay_lowers_the_next_budget():
+def test_released_pay_lowers_no_later_budget():
     pool = create_sampling_pool(full_reward_worker_count=1, validator_percent=0)
-    records = [run_round(pool) for _ in range(5)]
-    reward = pool.machine.parameters.round_reward
-    index = next(i for i, item in enumerate(records) if item.body.opening.reward_budget < reward)
+    records, reward = [run_round(pool)], pool.machine.parameters.round_reward
+    while not records[-1].header.released_amount:
+        assert len(records) < 20
+        records.append(run_round(pool))
+    index = len(records)
+    records.append(run_round(pool))
+    assert {item.body.opening.reward_budget for item in records} == {reward}
     assert forge_record((pool, records), index) == ""
     assert "reward_budget is" in forge_record(
-        (pool, records), index, ("body.opening.reward_budget", reward)
+        (pool, records), index, ("body.opening.reward_budget", reward - 1)
     )
 
 

@@ -86,12 +86,11 @@ def remove_items(path, is_removed):
 
 def omit_failed_audit(study, *, keeps_replays):
     record, index = find_transfer(study, TransferReason.AUDIT_FAILED)
-    key, amount = record.body.transfers[index].key, record.body.transfers[index].forfeited
+    key = record.body.transfers[index].key
     return forge_record(
         study,
         record,
         remove_items("body.transfers", lambda item: item.key == key),
-        ("body.refund_inputs.max_amount", lambda max_amount: max_amount - amount),
         remove_items("body.audits", lambda item: item.target.shard.worker == key),
         remove_items(
             "body.evidence.audits", lambda item: item.shard.worker == key and not keeps_replays
@@ -244,14 +243,13 @@ def test_passed_audit_needs_its_transfer(study):
 
 def test_spending_stays_within_the_budget(study):
     change = ("body.opening.parameters.total_budget", lambda _: 10**9)
-    assert "that total_budget leaves" in forge_record(study, study.records[2], change)
+    assert "expected 0 to 0" in forge_record(study, study.records[2], change)
 
 
 def test_refund_cannot_be_withheld_under_a_budget(study):
     record, _ = find_transfer(study, TransferReason.REFUND)
     removal = remove_items("body.transfers", lambda item: item.refunded)
-    change = ("body.refund_inputs.max_amount", lambda _: 0)
-    assert "max_amount" in forge_record(study, record, removal, change)
+    assert "from its share of the forfeits" in forge_record(study, record, removal)
 
 
 def test_period_cannot_end_before_its_audits(study):

@@ -5,7 +5,7 @@ from collections import Counter
 from devtools.pay_study import FALSE_WORK, HONEST_WORK
 from devtools.simulation import world
 from hearthline.protocol.committees.records import AuditTarget
-from hearthline.protocol.ledger.refunds import Award
+from hearthline.protocol.ledger.periods import Award
 from hearthline.protocol.shards import Shard
 from tests.protocol.test_pay import create_study, get_rewards, list_problems
 from tests.protocol.test_vesting import SEED

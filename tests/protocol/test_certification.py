@@ -315,7 +315,8 @@ def test_waiver_of_a_disputed_sample_starts_the_fallback():
     pool.finish_round()
     pool.drop_earlier_replays()
     pool.propose_entry(entries.SetParameters(replace(pool.machine.parameters, last_waived_round=1)))
-    pool.run_round([])
+    while pool.machine.pool.vesting.list_refuted_targets():  # until its audit has stalled twice
+        assert pool.run_round([]).header.round_number < 8
     assert pool.machine.get_status().fallback_round_count == 20 and not pool.sum_vested([key])
 
 

@@ -130,14 +130,14 @@ def spend_budget(sybil_work, sybil_count, **overrides):
     return numbers, study.sum_vested(KEYS), validator_amount
 
 
-def test_sybils_that_fail_tests_pause_the_last_rounds_but_lower_no_rate():
+def test_sybils_that_fail_tests_lower_no_rate_and_take_no_round_of_total_budget():
     numbers, amount, _ = spend_budget(DIVERGED_COPY, 40)
-    assert numbers[-1] > 2 * len(numbers)
+    assert len(numbers) == 4
     assert amount / len(numbers) == pytest.approx(FULL_ROUND_PAY, rel=0.02)
 
 
-def test_audits_of_untested_sybils_spend_the_budget_of_a_round():
+def test_untested_sybils_lower_no_rate_and_take_no_round_of_total_budget():
     with mock.patch.object(world, "REFERENCE", replace(world.REFERENCE, excess=0)):
-        numbers, amount, validator_amount = spend_budget(FALSE_WORK, 40, reference_workers=())
-    assert len(numbers) == 3 and validator_amount > ROUND_REWARD // 4
+        numbers, amount, _ = spend_budget(FALSE_WORK, 40, reference_workers=())
+    assert len(numbers) == 4
     assert amount / len(numbers) == pytest.approx(FULL_ROUND_PAY, rel=0.02)

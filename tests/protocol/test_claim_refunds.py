@@ -8,9 +8,8 @@ from devtools.simulation import histories, world
 from hearthline.protocol import entries
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.entries import SetParameters
-from hearthline.protocol.ledger.claim_periods import RoundShares, Share, Tier
+from hearthline.protocol.ledger.periods import Award
 from hearthline.protocol.ledger.refunds import RefundLedger
-from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.pool_state import decode_state
 from hearthline.protocol.shards import Shard
@@ -23,6 +22,7 @@ from tests.protocol.test_deferred_pay import (
     sum_earned,
 )
 from tests.protocol.test_evidence import change_value
+from tests.protocol.test_vesting import SEED
 from tests.support.operations import sign_record
 from tests.support.simulation import create_pool
 
@@ -47,7 +47,7 @@ def run_mixed_round(sybil_work, vetted_keys=(), **overrides):
 def finish_audits(study):
     study.run_remaining_audits()
     check_money(study)
-    assert not study.pool.machine.pool.vesting.refunds.claim_periods
+    assert not study.pool.machine.pool.vesting.refunds.periods
     assert not study.sum_vested(SYBILS)
     return [study.vested_amounts[key] for key in KEYS]
 
@@ -66,7 +66,7 @@ def test_false_updates_neither_lower_nor_raise_a_claim(sybil_work, vetted_keys):
     study, expected = run_mixed_round(sybil_work, vetted_keys), 9 * 10**5 // len(KEYS)
     assert study.records[0].header.deferred_count >= 4
     assert all(sum_earned(study.records)[key] < 0.4 * expected for key in KEYS[:4])
-    assert finish_audits(study)[:4] == pytest.approx([expected] * 4, abs=10)
+    assert finish_audits(study) == pytest.approx([expected] * len(KEYS), abs=10)
 
 
 def test_total_budget_covers_the_claims_of_a_last_round_with_more_work_than_reward():
@@ -78,7 +78,7 @@ def test_total_budget_covers_the_claims_of_a_last_round_with_more_work_than_rewa
     updates = study.run_round(works).body.updates
     study.run_remaining_audits()
     assert study.sum_vested(keys) == sum(item.reward + item.deferred_reward for item in updates)
-    assert study.sum_vested(keys) == pytest.approx(11 * 10**5, abs=len(keys))
+    assert study.sum_vested(keys) == pytest.approx(9 * 10**5, abs=len(keys))
     check_money(study)
 
 
@@ -91,16 +91,14 @@ def test_total_budget_covers_a_newcomer_whose_first_update_fails_a_test():
     updates = study.run_round(works).body.updates
     study.run_remaining_audits()
     assert study.sum_vested(keys) == sum(item.reward + item.deferred_reward for item in updates)
-    assert study.vested_amounts[keys[0]] == pytest.approx(
-        study.vested_amounts[keys[-1]] * 0.9, abs=1
-    )
+    assert study.vested_amounts[keys[0]] == study.vested_amounts[keys[-1]]
     check_money(study)
 
 
 def test_false_claims_take_no_pay_of_the_last_round():
-    options = {"vetted_keys": (*KEYS, *SYBILS), "total_budget": 14 * 10**5, "validator_percent": 0}
+    options = {"vetted_keys": (*KEYS, *SYBILS), "total_budget": 8 * 10**5, "validator_percent": 0}
     study = run_mixed_round(DIVERGED_COPY, **options)
-    expected = [amount * 14 // 15 for amount in [125_000] * 4 + [250_000] * 4]  # without Sybils
+    expected = [10**5] * len(KEYS)  # without Sybils
     assert sum_earned(study.records)[KEYS[-1]] < 0.9 * expected[-1]
     while study.pool.machine.pool.vesting.needs_audits:
         assert study.pool.machine.pool.get_stop_reason()
@@ -124,17 +122,18 @@ def test_refund_that_a_lost_round_has_paid_is_not_paid_again():
     study.pool.propose_entry(entries.SkipRounds(machine.pool.next_round_number + 2))
     machine.pool.vesting.add_lost_payments(paid_amounts)
     amounts = finish_audits(study)
-    assert [x + paid_amounts.get(key, 0) for key, x in zip(KEYS, amounts, strict=True)] == expected
+    totals = [x + paid_amounts.get(key, 0) for key, x in zip(KEYS, amounts, strict=True)]
+    assert all(0 <= x - total <= 1 for x, total in zip(expected, totals, strict=True))  # rounding
 
 
-@pytest.mark.parametrize(("vested_amount", "expected"), [(0, 50), (25, 16), (50, 0)])
+@pytest.mark.parametrize(("vested_amount", "expected"), [(0, 50), (25, 25), (50, 0)])
 def test_share_that_has_vested_is_not_refunded_when_its_key_fails(vested_amount, expected):
-    ledger, sample = RefundLedger(), AuditTarget(1, Shard(KEYS[0], "", 1), b"")
-    shares = [(Tier.UNTESTED, key, Share(100, 50, 50, sample)) for key in KEYS[:2]]
-    list(ledger.add_shares_in_slices(1, RoundShares(100, None, shares), [0, 0]))
-    vesting = Transfer(KEYS[1], vested_amount, 0, TransferReason.AUDIT_PASSED, 1)
-    ledger.update_shares([vesting, Transfer(KEYS[1], 0, 0, TransferReason.AUDIT_FAILED, 2)], ())
-    assert ledger.sum_claim_refunds() == expected
+    ledger = RefundLedger()
+    awards = [Award(AuditTarget(1, Shard(key, "", 1), b""), 50, 50) for key in KEYS[:2]]
+    list(ledger.add_awards_in_slices(1, SEED, awards, [], 100))
+    ledger.forfeit_claims(KEYS[1], 50 - vested_amount)
+    refunds = ledger.issue_refunds(2, SEED, ledger.build_inputs(*[lambda key, number: False] * 2))
+    assert sum(refund.amount for refund in refunds) == expected
 
 
 @pytest.fixture(scope="module")
@@ -157,10 +156,9 @@ def test_expired_claims_are_refunded_to_the_others(flooded_study):
     expired_keys = {key for item in records for key in item.body.refund_inputs.expired_keys}
     audits = [audit for item in records for audit in item.body.audits if not audit.is_passed]
     assert set() < expired_keys == {*SYBILS} - {audit.target.shard.worker for audit in audits}
-    rewards = {item.commit.key: item.reward for item in records[0].body.updates}
     claim, total = sum_earned(records[:1])[KEYS[0]], sum_earned(records)[KEYS[0]]
     refund = flooded_study.vested_amounts[KEYS[0]] - total
-    assert claim < claim + refund == pytest.approx(rewards[KEYS[-1]], abs=10)
+    assert claim < claim + refund == pytest.approx(9 * 10**5 // len(KEYS), abs=10)
 
 
 def forge_record(study, is_selected, path, change):
@@ -179,9 +177,13 @@ def raise_refunds(transfers):
 @pytest.mark.parametrize(
     ("field", "path", "change", "expected"),
     [
-        ("claim_amount", "refund_inputs.claim_amount", lambda x: x - 1, "claim_amount"),
-        ("claim_amount", "refund_inputs.claim_period_indexes", lambda _: (7,), "repriced periods"),
-        ("claim_amount", "transfers", raise_refunds, "differs by 1"),
+        (None, "refund_inputs.claim_amount", lambda x: x + 1, "claim_amount"),
+        (None, "refund_inputs.has_separate_claims", lambda _: False, "share audits"),
+        (None, "refund_inputs.waived_claims", lambda _: ((KEYS[0], 1, 1),), "no waived claim"),
+        (None, "opening.max_suspect_percent", lambda _: 99, "max_suspect_percent"),
+        ("expired_keys", "refund_inputs.claim_period_indexes", lambda _: (7,), "repriced periods"),
+        ("expired_keys", "refund_inputs.expired_amounts", lambda x: (*x[1:], 1), "can expire"),
+        ("claim_period_indexes", "transfers", raise_refunds, "differs by 1"),
         (None, "refund_inputs.claim_period_indexes", lambda _: (0,), "repriced periods"),
         (None, "refund_inputs.expired_keys", lambda _: (SYBILS[0],), "can expire"),
         ("expired_keys", "refund_inputs.expired_keys", lambda x: (*x, KEYS[0]), "can expire"),
@@ -197,22 +199,27 @@ def test_verify_rejects_a_forged_refund_input(flooded_study, field, path, change
     assert expected in forge_record(flooded_study, is_selected, path, change)
 
 
-def test_flood_of_failed_tests_does_not_delay_the_refund_of_other_claims():
+def test_known_flood_of_failed_tests_delays_only_a_quarter_of_the_refunds():
     options = {"full_reward_worker_count": 4, "round_reward": 10**6, "certification_size": 2}
     training = TrainingConfig(shard_sequence_count=256)
     pool = create_pool(8, plateau_rounds=0, replays_per_validator=4, training=training, **options)
     pool.vet_workers(KEYS)
     study, flood_keys = PayStudy(pool), world.build_keys("flood", 100)
     works = dict.fromkeys(KEYS, HONEST_WORK)
+    study.run_round(dict.fromkeys(world.build_keys("first-flood", 40), DIVERGED_COPY))
+    study.run_round({})
     flood = dict.fromkeys(flood_keys, DIVERGED_COPY) | dict.fromkeys(SYBILS[:8], FALSE_WORK)
     record = study.run_round(works | dict.fromkeys(KEYS[:4], DIVERGED_WORK) | flood)
+    assert record.body.opening.max_suspect_percent == 25
     claims = {item.commit.key: item.deferred_reward for item in record.body.updates}
-    key = max(KEYS, key=claims.get)
-    while not study.records[-1].body.refund_inputs.claim_amount:
+    key, share = max(KEYS, key=claims.get), 9 * 10**5 // len(KEYS)
+    while not study.records[-1].header.refunded_amount:
         assert len(study.records) < 30
         study.run_round(works)
     assert len(pool.machine.pool.vesting.claims) > len(flood_keys) // 2
     refund = sum(item.refunded for item in study.records[-1].body.transfers if item.key == key)
-    assert claims[key] + refund == pytest.approx(9 * 10**5 // len(KEYS), abs=10)
+    assert claims[key] + refund >= 0.75 * share - 10
     finish_audits(study)
+    expected = share * (1 + sum(bool(item.body.updates) for item in study.records[3:]))
+    assert study.vested_amounts[key] == pytest.approx(expected, abs=50)
     assert not study.sum_vested(flood_keys)

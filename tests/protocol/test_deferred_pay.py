@@ -50,7 +50,8 @@ def check_money(study):
         status.pending_amount + study.vested_amounts.total() + validator_amount
     )
     assert status.pending_amount == sum(item.amount for item in vesting.accounts.values())
-    assert status.deferred_amount == sum(item.amount for item in vesting.claims.values())
+    amounts = [*(item.amount for item in vesting.claims.values()), *vesting.waived_amounts.values()]
+    assert status.deferred_amount == sum(amounts)
     assert list_problems(study) == []
 
 
@@ -77,7 +78,7 @@ def test_false_update_is_not_merged_and_does_not_vest_by_the_audit_of_another():
 
 
 def test_half_of_a_claim_for_several_updates_needs_a_second_audit():
-    study = run_rounds([DIVERGED_WORK] * 3, replays_per_validator=8)
+    study = run_rounds([DIVERGED_WORK] * 7, replays_per_validator=8)  # beyond the audits' room
     study.run_remaining_audits()
     transfers = [item for record in study.records for item in record.body.transfers]
     shares = {round(item.vested / item.released, 3) for item in transfers if item.released}
@@ -113,9 +114,11 @@ def run_beside_sybils(sybil_count, round_count, **overrides):
     return study
 
 
-def test_claims_of_sybils_dilute_no_pay_and_take_only_their_share_of_the_audits():
+def test_claims_of_sybils_cost_no_pay_and_take_only_their_share_of_the_audits():
     control, study = (run_beside_sybils(count, 6) for count in (0, 60))
-    assert all(sum_earned(study.records)[key] == sum_earned(control.records)[key] for key in KEYS)
+    for record, expected in zip(study.records[2:], control.records[2:], strict=True):
+        amounts, expected_amounts = sum_earned([record]), sum_earned([expected])
+        assert all(amounts[key] >= 0.75 * expected_amounts[key] - 1 for key in KEYS)
     results = Counter(
         audit.is_passed
         for record in study.records
@@ -125,7 +128,7 @@ def test_claims_of_sybils_dilute_no_pay_and_take_only_their_share_of_the_audits(
     assert 0 < results[False] <= 1 + results[True] // FAILED_AUDIT_COST
     check_money(study)
     study.run_remaining_audits()
-    assert +study.vested_amounts == sum_earned(control.records)
+    assert +study.vested_amounts == pytest.approx(sum_earned(control.records), abs=20)
 
 
 def test_claim_of_a_vetted_key_does_not_expire():
@@ -146,14 +149,21 @@ def test_released_pay_never_exceeds_the_rewards_of_all_rounds():
     check_money(study)
 
 
-def test_released_pay_stays_within_the_total_budget():
+def test_total_budget_below_the_deferred_pay_is_refused():
     options = {"round_reward": 10**6, "full_reward_worker_count": 10, "replays_per_validator": 8}
     study = run_rounds([DIVERGED_WORK] * 2, **options)
-    assert study.pool.machine.get_status().deferred_amount > 15 * 10**5
-    parameters = replace(study.pool.machine.parameters, total_budget=15 * 10**5)
-    study.pool.propose_entry(entries.SetParameters(parameters))
+    machine = study.pool.machine
+    budget = machine.pool.progress.committed_amount
+    assert machine.get_status().deferred_amount > 15 * 10**5
+    lowered = [
+        entries.SetParameters(replace(machine.parameters, total_budget=x))
+        for x in (budget - 1, budget)
+    ]
+    refusal, outcome = machine.apply_batch(entries.Batch(machine.time_ms, lowered, 0)).outcomes
+    assert f"set at least {budget}" in refusal.message and outcome is None
     study.run_remaining_audits()
-    assert study.pool.machine.get_status().spent_amount == 15 * 10**5
+    assert machine.get_status().spent_amount == budget
+    assert study.vested_amounts == sum_earned(study.records)
     check_money(study)
 
 
@@ -238,7 +248,7 @@ def test_claims_of_sybils_that_expire_soon_only_delay_the_rounds_that_total_budg
 
 
 def test_flood_of_failed_tests_evicts_no_untested_claim(monkeypatch):
-    monkeypatch.setattr("hearthline.protocol.ledger.vesting.MAX_CLAIM_COUNT", 50)
+    monkeypatch.setattr("hearthline.protocol.ledger.unaudited_claims.MAX_CLAIM_COUNT", 50)
     study = run_rounds([HONEST_WORK])
     pool, newcomers = study.pool, world.build_keys("newcomer", 30)
     pool.propose_entry(entries.AddData(replace(pool.genesis.data, held_out_root="1" * 64)))
@@ -248,6 +258,15 @@ def test_flood_of_failed_tests_evicts_no_untested_claim(monkeypatch):
     assert len(pool.machine.pool.vesting.claims) == 50
     study.run_remaining_audits()
     assert all(study.vested_amounts[key] == sum_earned([record])[key] for key in newcomers)
+
+
+def test_claims_of_vetted_keys_evict_no_newcomers_claim(monkeypatch):
+    monkeypatch.setattr("hearthline.protocol.ledger.unaudited_claims.MAX_CLAIM_COUNT", 10)
+    study = run_rounds([])
+    study.pool.vet_workers(KEYS[5:])
+    study.run_round(dict.fromkeys(KEYS, DIVERGED_WORK))
+    study.run_remaining_audits()
+    assert study.vested_amounts == sum_earned(study.records)
 
 
 def release_pay_of_newcomers(work):

@@ -91,7 +91,7 @@ def diluted_log():
     assert vesting.accounts
     assert vesting.claims
     assert vesting.refunds.periods
-    assert vesting.refunds.claim_periods
+    assert any(period.suspect_claims for period in vesting.refunds.periods)
     return pool
 
 
@@ -131,7 +131,9 @@ def test_signatures_that_are_checked_on_threads_keep_their_order():
     "build_entry",
     [
         lambda machine: entries.AbandonRound(3, "test"),
-        lambda machine: entries.SetParameters(replace(machine.parameters, total_budget=1)),
+        lambda machine: entries.SetParameters(
+            replace(machine.parameters, total_budget=machine.pool.progress.committed_amount)
+        ),
         lambda machine: entries.RecordSettlement(1, 2, is_paid=True),
         lambda machine: entries.SetPaused(True),
     ],

@@ -60,6 +60,10 @@ def drop_account(machine):
     machine.pool.vesting.accounts.popitem()
 
 
+def add_waived_amount(machine):
+    machine.pool.vesting.waived_amounts[WORKERS[0]] = 1
+
+
 def overdraw_account(machine):
     first, second, *_ = machine.pool.vesting.accounts.values()
     amount = first.amount + 1
@@ -76,6 +80,7 @@ def overdraw_account(machine):
         build_increment("pool.vesting.pending_amount", 1),
         build_increment("pool.vesting.pending_amount", -1),
         build_increment("pool.vesting.deferred_amount", 1),
+        build_increment("pool.vesting.deferred_amount", -1),
         reduce_stake,
     ],
 )
@@ -90,7 +95,7 @@ def test_a_total_that_no_record_explains_fails(pool, corrupt_state, is_at_finali
     [
         (drop_account, "pending_amount is .* but its accounts have"),
         (overdraw_account, "an account of pending_amount has -1"),
-        (build_increment("pool.vesting.deferred_amount", -1), "deferred_amount is .* but its"),
+        (add_waived_amount, "deferred_amount is .* but its"),
     ],
 )
 def test_accounts_that_differ_from_their_total_fail(pool, corrupt_state, message):

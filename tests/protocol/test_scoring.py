@@ -434,7 +434,10 @@ def test_payout_follows_the_accepted_work_up_to_the_budget():
     assert compute_rewards(opening, rules, [TYPICAL.gain] * 300) == [30] * 300
     short_opening = replace(opening, reward_budget=1000)
     assert compute_rewards(short_opening, rules, [TYPICAL.gain]) == [90]
-    assert compute_rewards(short_opening, rules, [TYPICAL.gain] * 20) == [45] * 20
+    assert compute_rewards(short_opening, rules, [TYPICAL.gain] * 11) == [90] * 11
+    inputs = [PayInput(TYPICAL.gain, 64)] * 20
+    rewards = compute_worker_rewards(short_opening, rules, inputs, validator_amount=200)
+    assert (rewards.pending, rewards.max_validator_amount) == ([45] * 20, 100)
 
 
 def test_validators_are_paid_per_unit_of_work_when_nothing_is_accepted():

@@ -9,9 +9,11 @@ from devtools.pay_study import FALSE_WORK, HONEST_WORK
 from devtools.simulation import world
 from hearthline.protocol import entries
 from hearthline.protocol.committees.records import AuditResult
-from hearthline.protocol.ledger.refunds import Award
+from hearthline.protocol.ledger.periods import Award
 from hearthline.protocol.ledger.transfers import TransferReason
 from hearthline.protocol.ledger.vesting import VestingLedger
+from tests.protocol.test_deferred_pay import DIVERGED_COPY, DIVERGED_WORK, sum_earned
+from tests.protocol.test_deferred_pay import run_rounds as run_deferred_rounds
 from tests.protocol.test_pay import create_study, get_rewards, list_problems
 from tests.protocol.test_vesting import KEY, SEED, add_awards, build_target, list_queue
 
@@ -90,4 +92,16 @@ def test_refunds_do_not_end_separate_audits():
     assert any(record.header.refunded_amount for record in study.records[:4])
     audits = [item for record in study.records for item in record.body.audits]
     assert len({audit.target for audit in audits if audit.is_passed}) == 8 * len(works)
+    assert list_problems(study) == []
+
+
+def test_deferred_noise_does_not_vest_with_a_later_honest_claim():
+    noise = DIVERGED_COPY._replace(gain_ratio=0.1)
+    study = run_deferred_rounds([], replays_per_validator=8, reference_workers=())
+    study.pool.offline = set(study.pool.validator_keys[:3])  # so that no audit ends in between
+    for work in (noise, DIVERGED_WORK):
+        study.run_round(dict.fromkeys(KEYS[:16], work))
+    study.pool.offline = set()
+    study.run_remaining_audits()
+    assert study.vested_amounts <= sum_earned(study.records[1:2])
     assert list_problems(study) == []

@@ -10,7 +10,7 @@ from devtools.vesting_study import CHEATING_STRATEGIES, Strategy, VestingStudy
 from hearthline.protocol.committees.records import AuditResult, AuditTarget
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.ledger.audit_queue import list_audit_queue
-from hearthline.protocol.ledger.refunds import Award
+from hearthline.protocol.ledger.periods import Award
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.machine import StateMachine
 from hearthline.protocol.parameters import Parameters
@@ -134,7 +134,7 @@ def test_false_update_in_a_diluted_round_expects_no_refund():
         ledger.start_audits(queue)
         transfers = ledger.settle_round(number, seed, [], audits, [])
         vested_amount += sum(item.vested for item in transfers)
-        inputs = ledger.build_refund_inputs(10**9)
+        inputs = ledger.build_refund_inputs()
         refunded_amount += sum(item.refunded for item in ledger.issue_refunds(number, seed, inputs))
     assert refunded_amount > 900 * len(keys)
     assert vested_amount < 1010 * len(keys)

@@ -14,6 +14,7 @@ from msgspec import UNSET, inspect
 
 from hearthline.compat.v4 import batch_usage, ledger, messages, parameters, records
 from hearthline.compat.v4 import state as frozen_state
+from hearthline.compat.v5.ledger import VestingLedger, upgrade_ledger
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.scoring.decisions import Standing
@@ -23,7 +24,7 @@ T = TypeVar("T")
 # By frozen type: returns the live fields that do not follow from those of the same name. UNSET
 # selects the live default.
 _EXCEPTIONS: dict[type, Callable[[Any], dict[str, object]]] = {
-    frozen_state.PoolState: lambda _: {"format_version": UNSET},
+    frozen_state.PoolState: lambda _: {"format_version": UNSET, "vesting": UNSET},
     batch_usage.BatchUsage: lambda usage: {
         "lost_batch_count": sum(lost.batch_count for lost in usage.lost_batches)
     },
@@ -54,6 +55,7 @@ def upgrade_state(state: frozen_state.PoolState) -> PoolState:
     if state.protocol_version < 4:
         state.vesting.convert_version_3(state.final_round_number)
     pool = convert_value(state, PoolState)
+    pool.vesting = upgrade_ledger(convert_value(state.vesting, VestingLedger))
     if state.protocol_version == 1:  # its pool.toml lacks this setting, so it has the live default
         size = Parameters().min_preview_update_size
         pool.parameters = msgspec.structs.replace(pool.parameters, min_preview_update_size=size)

@@ -165,7 +165,10 @@ class SubmissionHandler:
         pool = self._replica.machine.pool
         version = (pool.final_round_number, pool.vesting.deferred_amount)
         if version != self._claims_version:
-            self._claims_version, self._deferred_amounts = version, Counter()
+            self._claims_version, self._deferred_amounts = (
+                version,
+                Counter(pool.vesting.waived_amounts),
+            )
             for claim_id, claim in pool.vesting.claims.items():
                 self._deferred_amounts[get_key(claim_id)] += claim.amount
         return self._deferred_amounts[key]

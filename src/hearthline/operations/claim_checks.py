@@ -1,15 +1,18 @@
 """Checks that an audit releases exactly the deferred rewards that it covers."""
 
 import itertools
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator, Set
 
+from hearthline.compat import v5
 from hearthline.operations.tranche_checks import RecordedAward
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.ledger.suspects import compute_last_expiring_round, count_false_claims
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
-from hearthline.protocol.ledger.vesting import MAX_CLAIM_COUNT
-from hearthline.protocol.records import RoundBody
+from hearthline.protocol.ledger.unaudited_claims import MAX_CLAIM_COUNT
+from hearthline.protocol.records import RoundBody, RoundOpening
+from hearthline.protocol.rounds.established import needs_vetting_audit
+from hearthline.protocol.scoring.decisions import ReplayVerdict
 
 
 def is_release(transfer: Transfer, round_number: int) -> bool:
@@ -24,18 +27,33 @@ class ClaimHistory:
 
     def __init__(self) -> None:
         self._shared: defaultdict[PublicKey, list[RecordedAward]] = defaultdict(list)
-        self._disputed: defaultdict[PublicKey, dict[int, int]] = defaultdict(dict)  # by round
+        self._separate: defaultdict[PublicKey, dict[int, int]] = defaultdict(dict)  # by round
+        self._refuted_ids: set[tuple[PublicKey, int]] = set()  # of `_separate`
+        self._waived_amounts: Counter[PublicKey] = Counter()
+        self._unpaid_rounds: dict[PublicKey, set[int]] = {}  # one of which may have a claim of 0
         self._uncertain_rounds: dict[PublicKey, int] = {}  # the last whose claims may be gone
         self._false_claim_count = 0
 
     def sum_amounts(self) -> int:
         """Return the most that can be deferred."""
-        amount = sum(award.amount for awards in self._shared.values() for award in awards)
-        return amount + sum(sum(amounts.values()) for amounts in self._disputed.values())
+        return sum(map(self._sum_claims, {*self._shared, *self._separate})) + (
+            self._waived_amounts.total()
+        )
+
+    def sum_certain_amounts(self) -> int:
+        """Return the least that can be deferred, unless rounds were lost."""
+        keys = {*self._shared, *self._separate}.difference(self._uncertain_rounds)
+        return sum(map(self._sum_claims, keys)) + self._waived_amounts.total()
+
+    def count_claims(self) -> int:
+        """Return the most claims that the ledger can have."""
+        count = sum(map(bool, self._shared.values())) + sum(map(len, self._separate.values()))
+        return count + len(self._unpaid_rounds)
 
     def may_have_claim(self, key: PublicKey, last_round: int) -> bool:
         """Return whether `key` can still have a claim from `last_round` or earlier."""
-        return any(number <= last_round for number in self._list_rounds(key))
+        numbers = (*self._list_rounds(key), *self._unpaid_rounds.get(key, ()))
+        return any(number <= last_round for number in numbers)
 
     def must_have_claim(self, key: PublicKey, last_round: int) -> bool:
         """Return whether that is certain."""
@@ -43,69 +61,159 @@ class ClaimHistory:
         return any(uncertain_round < number <= last_round for number in self._list_rounds(key))
 
     def check_releases(
-        self, body: RoundBody, max_amount: int | None, *, is_limit_exact: bool
+        self, body: RoundBody, max_amount: int | None, *, is_exact: bool
     ) -> Iterator[str]:
-        """Apply the round's releases, of which `total_budget` allows `max_amount`."""
+        """Apply the round's passed audits of claims. Version 5 released at most `max_amount`.
+
+        Unless `is_exact`, lost rounds may have paid a part of each claim.
+        """
         number = body.opening.round_number
         for transfer in (item for item in body.transfers if is_release(item, number)):
             key, ends = transfer.key, []
+            if not transfer.released and transfer.audited_round in self._unpaid_rounds.get(key, ()):
+                del self._unpaid_rounds[key]
+                continue
             for end, award_count, amount in self._list_tranches(transfer):
                 amount = amount if max_amount is None else min(amount, max_amount)
-                if not is_limit_exact:
-                    amount = min(amount, transfer.released)
+                amount = amount if is_exact else min(amount, transfer.released)
                 vested = amount - amount // 2 if award_count > 1 else amount
                 if (transfer.released, transfer.vested) == (amount, vested):
                     ends.append(end)
             if not ends:
                 yield f"no claim of {key} releases {transfer.released} and vests {transfer.vested}"
-            elif self._disputed[key].pop(transfer.audited_round, None) is None:
+            elif self._separate[key].pop(transfer.audited_round, None) is None:
                 del self._shared[key][: min(ends)]
                 if len(set(ends)) > 1:
                     self._uncertain_rounds[key] = number
             if max_amount is not None:
                 max_amount -= transfer.released
 
-    def add_claims(self, body: RoundBody, is_proven: Callable[[PublicKey], bool]) -> None:
+    def add_claims(
+        self, body: RoundBody, is_proven: Callable[[PublicKey], bool], *, is_exact: bool
+    ) -> Iterator[str]:
         """Add the round's claims, and remove those of the keys that have failed an audit."""
-        number = body.opening.round_number
+        opening, number = body.opening, body.opening.round_number
+        is_version_5 = opening.protocol_version == v5.VERSION
         self._false_claim_count = count_false_claims(
-            self._false_claim_count, body.opening, body.transfers, is_proven
+            self._false_claim_count, opening, body.transfers, is_proven
         )
         for update in body.updates:
-            if update.replay and update.replay.is_contradicted:
-                self._disputed[update.commit.key][number] = update.deferred_reward
-            elif update.deferred_reward:
-                award = RecordedAward(number, update.deferred_reward)
-                self._shared[update.commit.key].append(award)
-        for key in (audit.target.shard.worker for audit in body.audits if not audit.is_passed):
-            self._shared.pop(key, None)
-            self._disputed.pop(key, None)
+            key, amount = update.commit.key, update.deferred_reward
+            if update.replay is ReplayVerdict.REFUTED:
+                self._refuted_ids.add((key, number))
+            is_disputed = update.replay and update.replay.is_contradicted
+            if is_disputed or (amount and body.refund_inputs.has_separate_claims):
+                self._separate[key][number] = amount
+            elif amount:
+                self._shared[key].append(RecordedAward(number, amount))
+            elif not (update.reward or is_version_5) and needs_vetting_audit(opening, update):
+                self._unpaid_rounds.setdefault(key, set()).add(number)
+        for transfer in body.transfers:
+            if transfer.reason is TransferReason.AUDIT_FAILED:
+                key, amount = transfer.key, transfer.dropped
+                expected = self._waived_amounts.pop(key, 0) + self._sum_claims(key)
+                if not (is_version_5 or self._is_match(key, amount, expected, is_exact)):
+                    yield f"the failed audit of {key} drops {amount} of its deferred {expected}"
+                self._remove_claims(key)
 
-    def expire_claims(self, body: RoundBody, kept_keys: Set[PublicKey]) -> Iterator[str]:
-        """Apply the round's expired claims. One of `kept_keys` loses a claim only to a waiver."""
-        number, parameters = body.opening.round_number, body.opening.parameters
-        claim_count = len(self._shared) + sum(map(len, self._disputed.values()))
-        last_round = compute_last_expiring_round(body.opening, self._false_claim_count)
-        for key in body.refund_inputs.expired_keys:
-            is_old = self.may_have_claim(key, last_round)
-            is_waived = self.may_have_claim(key, parameters.last_waived_round)
-            is_expirable = key not in kept_keys and (is_old or claim_count > MAX_CLAIM_COUNT)
-            if not (is_waived or is_expirable):
+    def end_unaudited_claims(
+        self, body: RoundBody, kept_keys: Set[PublicKey], *, is_exact: bool
+    ) -> Iterator[str]:
+        """Apply the round's waived and expired claims. No claim of `kept_keys` expires."""
+        opening, inputs = body.opening, body.refund_inputs
+        last_waived_round = opening.parameters.last_waived_round
+        has_flood = self.count_claims() > MAX_CLAIM_COUNT
+        for transfer in body.transfers:
+            if transfer.reason is TransferReason.AUDIT_WAIVED and transfer.released:
+                key, amount = transfer.key, transfer.released
+                if key in kept_keys and key in self._waived_amounts:
+                    is_valid = self._is_match(key, amount, self._waived_amounts[key], is_exact)
+                    del self._waived_amounts[key]
+                    if is_valid:
+                        continue
+                if not self._remove_waived_claim(transfer, last_waived_round, is_exact):
+                    yield f"no waived claim of {key} releases {amount}"
+        for key, number, amount in inputs.waived_claims:
+            self._waived_amounts[key] += amount
+            transfer = Transfer(key, 0, 0, TransferReason.AUDIT_WAIVED, number, released=amount)
+            if not self._remove_waived_claim(transfer, last_waived_round, is_exact):
+                yield f"{key} has no waived claim of {amount}"
+        last_round = compute_last_expiring_round(opening, self._false_claim_count)
+        is_version_5 = opening.protocol_version == v5.VERSION
+        if len(inputs.expired_amounts) != (0 if is_version_5 else len(inputs.expired_keys)):
+            yield "each claim that can expire needs one of expired_amounts"
+        for key, amount in itertools.zip_longest(inputs.expired_keys, inputs.expired_amounts):
+            is_expirable = key not in kept_keys and (
+                has_flood or self.may_have_claim(key, last_round)
+            )
+            if is_version_5:
+                yield from self._expire_version_5_claim(opening, key, is_expirable)
+            elif is_expirable and self._is_match(key, amount or 0, self._sum_claims(key), is_exact):
+                self._remove_claims(key)
+            elif not self._remove_refuted_claims(key, amount or 0, last_waived_round, is_exact):
                 yield f"no claim of {key} can expire"
-            if is_waived or self._disputed.get(key):
-                self._uncertain_rounds[key] = number
-            else:
-                self._shared.pop(key, None)
+
+    def _expire_version_5_claim(
+        self, opening: RoundOpening, key: PublicKey, is_expirable: bool
+    ) -> Iterator[str]:
+        """A waiver dropped any claim whose audit replayed one of its rounds."""
+        is_waived = self.may_have_claim(key, opening.parameters.last_waived_round)
+        if not (is_waived or is_expirable):
+            yield f"no claim of {key} can expire"
+        if is_waived or self._separate.get(key):
+            self._uncertain_rounds[key] = opening.round_number
+        else:
+            self._shared.pop(key, None)
+
+    def _remove_waived_claim(self, transfer: Transfer, last_round: int, is_exact: bool) -> bool:
+        """Return whether `transfer` has the amount of a claim that ends by `last_round`."""
+        key, number = transfer.key, transfer.audited_round
+        ends = [
+            end
+            for end, _, amount in self._list_tranches(transfer)
+            if self._is_match(key, transfer.released, amount, is_exact)
+            and (self._shared[key][end - 1].round_number if end else number) <= last_round
+        ]
+        if ends and self._separate[key].pop(number, None) is None:
+            del self._shared[key][: min(ends)]
+            if len(set(ends)) > 1:
+                self._uncertain_rounds[key] = max(last_round, self._uncertain_rounds.get(key, 0))
+        return bool(ends)
+
+    def _remove_refuted_claims(
+        self, key: PublicKey, amount: int, last_round: int, is_exact: bool
+    ) -> bool:
+        """Return whether refuted samples of rounds up to `last_round` have claims of `amount`."""
+        claims = self._separate[key]
+        numbers = [x for x in claims if x <= last_round and (key, x) in self._refuted_ids]
+        if not numbers or not 0 <= amount <= sum(map(claims.__getitem__, numbers)):
+            return False
+        if len(numbers) > 1:
+            self._uncertain_rounds[key] = max(last_round, self._uncertain_rounds.get(key, 0))
+            return True
+        return self._is_match(key, amount, claims.pop(numbers[0]), is_exact)
+
+    def _is_match(self, key: PublicKey, amount: int, max_amount: int, is_exact: bool) -> bool:
+        is_certain = is_exact and key not in self._uncertain_rounds
+        return amount == max_amount if is_certain else 0 <= amount <= max_amount
+
+    def _remove_claims(self, key: PublicKey) -> None:
+        for claims in (self._shared, self._separate, self._unpaid_rounds):
+            claims.pop(key, None)
+
+    def _sum_claims(self, key: PublicKey) -> int:
+        amount = sum(award.amount for award in self._shared.get(key, ()))
+        return amount + sum(self._separate.get(key, {}).values())
 
     def _list_rounds(self, key: PublicKey) -> list[int]:
         awards = self._shared.get(key, ())
-        return [*(award.round_number for award in awards), *self._disputed.get(key, ())]
+        return [*(award.round_number for award in awards), *self._separate.get(key, ())]
 
     def _list_tranches(self, transfer: Transfer) -> Iterator[tuple[int, int, int]]:
         """Yield (end index, award count, amount) of each run of claims with the audited update."""
         key, audited_round = transfer.key, transfer.audited_round
-        if audited_round in self._disputed[key]:
-            yield 0, 1, self._disputed[key][audited_round]
+        if audited_round in self._separate[key]:
+            yield 0, 1, self._separate[key][audited_round]
             return
         rounds = [award.round_number for award in self._shared[key]]
         if audited_round not in rounds:

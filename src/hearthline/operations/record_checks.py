@@ -18,7 +18,7 @@ from hearthline.operations.standing_checks import find_screening_problems
 from hearthline.operations.transfer_checks import (
     PendingAmounts,
     find_transfer_problems,
-    recompute_worker_rewards,
+    recompute_rewards,
 )
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.committees.penalties import check_penalties
@@ -43,7 +43,6 @@ from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.decisions import Standing
 from hearthline.protocol.scoring.measurements import Reference, ZeroReason
 from hearthline.protocol.scoring.reference import compute_next_reference
-from hearthline.protocol.scoring.rewards import compute_validator_rewards
 from hearthline.protocol.scoring.rules import (
     compute_capacity,
     compute_newcomer_capacity,
@@ -364,14 +363,12 @@ def _check_rewards(record: RoundRecord) -> Iterator[str]:
         or any(result.reward or result.slashed for result in body.validators)
     ):
         yield "a key is audited, paid or slashed, although the round was abandoned"
-    workers = recompute_worker_rewards(body)
+    workers, rewards = recompute_rewards(body)
     rows = zip(body.updates, workers.pending, workers.deferred, strict=True)
     for index, (update, reward, deferred) in enumerate(rows):
         yield from compare_values(f"update {index}: reward", update.reward, reward)
         name = f"update {index}: deferred_reward"
         yield from compare_values(name, update.deferred_reward, deferred)
-    pay_units = [0 if result.suspension_reason else result.pay_units for result in body.validators]
-    rewards = compute_validator_rewards(body.opening, body.challenge.rules, pay_units)
     # A record does not hold the stakes, but a validator is drawn only with the minimum.
     min_slashed = parameters.minimum_stake * parameters.slash_percent // 100
     for result, reward in zip(body.validators, rewards, strict=True):

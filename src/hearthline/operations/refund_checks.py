@@ -1,34 +1,62 @@
 """Checks that each refund is the key's share of what false updates had taken from it."""
 
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from dataclasses import dataclass, field
 
+from hearthline.compat import v5
 from hearthline.compat.v4.transfer_checks import compare_values
+from hearthline.compat.v5 import refunds as frozen
+from hearthline.compat.v5.ledger import upgrade_refunds
 from hearthline.operations.claim_checks import ClaimHistory
 from hearthline.operations.tranche_checks import TrancheBounds
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.ledger.claim_periods import RoundShares
-from hearthline.protocol.ledger.refunds import Award, RefundLedger
+from hearthline.protocol.ledger.periods import Award
+from hearthline.protocol.ledger.refunds import RefundLedger
 from hearthline.protocol.ledger.transfers import TransferReason
-from hearthline.protocol.records import RoundBody
-from hearthline.protocol.scoring.rewards import WorkerRewards
+from hearthline.protocol.records import RoundBody, RoundOpening
+from hearthline.protocol.scoring.rewards import list_pay_inputs
 from hearthline.protocol.shards import Shard
+
+_SEED = "0" * 64  # the secret one selects only samples
 
 
 @dataclass
 class RefundHistory:
     """Repeats the refund ledger's arithmetic, and bounds when the audits of a period end."""
 
-    ledger: RefundLedger | None = field(default_factory=RefundLedger)  # None while it is unknown
+    # None while it is unknown.
+    ledger: RefundLedger | frozen.RefundLedger | None = field(default_factory=frozen.RefundLedger)
     shortfalls: Counter[PublicKey] = field(default_factory=Counter)  # that no refund has covered
     refundable_amount: int = 0
+
+    def check_opening(self, opening: RoundOpening, *, follows_restore: bool) -> Iterator[str]:
+        """Continue under the version of `opening`, and check its `max_suspect_percent`."""
+        if isinstance(ledger := self.ledger, frozen.RefundLedger):
+            if follows_restore:
+                ledger.mark_restored()
+            if opening.protocol_version == v5.VERSION:
+                return
+            self.refundable_amount += ledger.sum_claim_refunds()
+            ledger = self.ledger = upgrade_refunds(ledger)
+        if ledger is not None:
+            if follows_restore:
+                ledger.add_lost_payments({})
+            expected = ledger.compute_max_suspect_percent(opening.parameters.round_reward)
+            yield from compare_values(
+                "max_suspect_percent", opening.get_max_suspect_percent(), expected
+            )
+
+    def sum_claim_refunds(self) -> int:
+        """Return the refunds for which version 5 kept room besides the forfeits."""
+        ledger = self.ledger
+        return ledger.sum_claim_refunds() if isinstance(ledger, frozen.RefundLedger) else 0
 
     def add_round(
         self,
         body: RoundBody,
-        rewards: WorkerRewards,
+        shortfalls: Sequence[int],
         tranches: Mapping[PublicKey, TrancheBounds],
         claims: ClaimHistory,
         remaining_budget: int | None,
@@ -36,57 +64,63 @@ class RefundHistory:
         is_budget_exact: bool,
     ) -> Iterator[str]:
         """Apply a round that was not abandoned. `tranches` and `claims` include its audits."""
-        targets = [AuditTarget(0, Shard(item.commit.key, "", 0), b"") for item in body.updates]
-        awards = [
-            Award(target, update.reward, shortfall)
-            for target, update, shortfall in zip(
-                targets, body.updates, rewards.shortfalls, strict=True
-            )
-            if update.reward and body.opening.procedure.mode != "open"
-        ]
-        shares = rewards.build_shares(targets)
-        if (ledger := self.ledger) is not None:
-            _add_updates(ledger, body, awards, shares)
+        number, inputs, ledger = body.opening.round_number, body.refund_inputs, self.ledger
+        if ledger is not None and inputs.prepaid_amounts:
+            ledger.prepaid_amounts = dict(inputs.prepaid_amounts)
+        if isinstance(ledger, frozen.RefundLedger):
+            ledger.add_round(body)
             yield from _check_periods(ledger, body, tranches, claims)
             yield from _check_amounts(ledger, body, remaining_budget, is_exact=is_budget_exact)
-            yield from _recompute_refunds(ledger, body)
-        shortfalls = [(item.target.shard.worker, item.shortfall) for item in awards]
-        shortfalls += ((key, item.shortfall) for _, key, item in (shares.shares if shares else ()))
-        for key, shortfall in shortfalls:
-            if shortfall:
-                self.shortfalls[key] += shortfall
+            yield from _compare_refunds(body, ledger.issue_refunds(number, inputs).items())
+        elif ledger is not None:
+            _add_updates(ledger, body, shortfalls)
+            yield from _check_periods(ledger, body, tranches, claims)
+            refunds = ledger.issue_refunds(number, _SEED, inputs)
+            yield from _compare_refunds(body, ((x.target.shard.worker, x.amount) for x in refunds))
+        if body.opening.protocol_version > v5.VERSION and (
+            inputs.max_amount or inputs.claim_amount
+        ):
+            yield "the refunds have a max_amount or claim_amount, which only version 5 has"
+        for update, shortfall in zip(body.updates, shortfalls, strict=True):
+            if shortfall and (update.reward or update.deferred_reward):
+                self.shortfalls[update.commit.key] += shortfall
         yield from self._check_bounds(body)
 
     def _check_bounds(self, body: RoundBody) -> Iterator[str]:
-        self.refundable_amount += body.refund_inputs.claim_amount
+        inputs = body.refund_inputs
+        self.refundable_amount += inputs.claim_amount + sum(inputs.expired_amounts)
         for transfer in body.transfers:
             key, shortfall = transfer.key, self.shortfalls.pop(transfer.key, 0)
             if transfer.refunded > shortfall:
                 yield f"{key} is refunded {transfer.refunded}, but dilution cost it {shortfall}"
             if transfer.refunded > self.refundable_amount:
                 yield f"the refund of {key} exceeds the remaining forfeits"
-            self.refundable_amount += transfer.forfeited - transfer.refunded
+            self.refundable_amount += transfer.forfeited + transfer.dropped - transfer.refunded
             if shortfall and transfer.reason is not TransferReason.AUDIT_FAILED:
                 self.shortfalls[key] = shortfall - transfer.refunded
 
 
-def _add_updates(
-    ledger: RefundLedger, body: RoundBody, awards: list[Award], shares: RoundShares | None
-) -> None:
-    number, inputs = body.opening.round_number, body.refund_inputs
-    list(ledger.add_claims_in_slices(number, awards, [0] * len(awards)))
-    if shares:
-        list(ledger.add_shares_in_slices(number, shares, [0] * len(shares.shares)))
+def _add_updates(ledger: RefundLedger, body: RoundBody, shortfalls: Sequence[int]) -> None:
+    opening, inputs = body.opening, body.refund_inputs
+    awards: tuple[list[Award], list[Award]] = ([], [])  # the second are suspect
+    rows = zip(body.updates, list_pay_inputs(body.updates), shortfalls, strict=True)
+    for update, pay, shortfall in rows if opening.procedure.mode != "open" else ():
+        if amount := update.reward + update.deferred_reward:
+            target = AuditTarget(0, Shard(update.commit.key, "", 0), b"")
+            awards[pay.is_suspect].append(Award(target, amount, shortfall))
+    percent = opening.get_max_suspect_percent()
+    list(ledger.add_awards_in_slices(opening.round_number, _SEED, *awards, percent))
     for transfer in body.transfers:
         if transfer.reason is TransferReason.AUDIT_FAILED:
-            ledger.forfeit_claims(transfer.key, transfer.forfeited)
-    ledger.update_shares(body.transfers, inputs.expired_keys)
-    if inputs.prepaid_amounts:
-        ledger.prepaid_amounts = dict(inputs.prepaid_amounts)
+            ledger.forfeit_claims(transfer.key, transfer.forfeited + transfer.dropped)
+    for key, amount in zip(inputs.expired_keys, inputs.expired_amounts, strict=False):
+        ledger.forfeit_claims(key, amount)
+    for key, _, _ in inputs.waived_claims:
+        ledger.drop_suspect_claims(key)
 
 
 def _check_periods(
-    ledger: RefundLedger,
+    ledger: RefundLedger | frozen.RefundLedger,
     body: RoundBody,
     tranches: Mapping[PublicKey, TrancheBounds],
     claims: ClaimHistory,
@@ -95,12 +129,10 @@ def _check_periods(
     due = ledger.build_inputs(
         claims.may_have_claim,
         lambda key, last: key in tranches and tranches[key].may_await_audit(last),
-        None,
     )
     allowed = ledger.build_inputs(
         claims.must_have_claim,
         lambda key, last: key in tranches and tranches[key].must_await_audit(last, number),
-        None,
     )
     if not set(due.period_indexes) <= set(inputs.period_indexes) <= set(allowed.period_indexes):
         yield "the refunded periods are not those whose audits have ended"
@@ -110,7 +142,7 @@ def _check_periods(
 
 
 def _check_amounts(
-    ledger: RefundLedger, body: RoundBody, remaining_budget: int | None, *, is_exact: bool
+    ledger: frozen.RefundLedger, body: RoundBody, remaining_budget: int | None, *, is_exact: bool
 ) -> Iterator[str]:
     """Lost rounds may have spent a part of `remaining_budget`, unless it `is_exact`."""
     inputs = body.refund_inputs
@@ -122,12 +154,12 @@ def _check_amounts(
     yield from compare_values("the refunds' claim_amount", inputs.claim_amount, claim_amount)
 
 
-def _recompute_refunds(ledger: RefundLedger, body: RoundBody) -> Iterator[str]:
+def _compare_refunds(body: RoundBody, expected: Iterable[tuple[PublicKey, int]]) -> Iterator[str]:
     differences: Counter[PublicKey] = Counter()
     for transfer in body.transfers:
         differences[transfer.key] += transfer.refunded
-    for refund in ledger.issue_refunds(body.opening.round_number, body.refund_inputs):
-        differences[refund.target.shard.worker] -= refund.amount
+    for key, amount in expected:
+        differences[key] -= amount
     for key, difference in differences.items():
         if difference:
             yield f"the refund of {key} differs by {difference} from its share of the forfeits"

@@ -1,14 +1,18 @@
 """Checks that awards vest, and are forfeited and refunded, only as the recorded audits allow."""
 
 import functools
+import math
 import sys
 from collections import Counter, defaultdict
-from collections.abc import Iterator, Mapping
+from collections.abc import Iterator, Mapping, Set
 from typing import Self
 
+from hearthline.compat import v5
 from hearthline.compat.conversion import convert_value
 from hearthline.compat.v4 import transfer_checks as frozen_checks
-from hearthline.compat.v4.transfer_checks import compare_values
+from hearthline.compat.v5 import refunds as frozen_refunds
+from hearthline.compat.v5 import rewards as frozen_rewards
+from hearthline.operations.budget_checks import BudgetHistory
 from hearthline.operations.claim_checks import ClaimHistory, is_release
 from hearthline.operations.fallback_checks import FallbackHistory, UpdateId
 from hearthline.operations.refund_checks import RefundHistory
@@ -17,27 +21,37 @@ from hearthline.operations.tranche_checks import RecordedAward, TrancheBounds
 from hearthline.protocol.committees.audit_checks import ReplayCounter
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.ledger.backlog import select_separate_keys
-from hearthline.protocol.ledger.refunds import RefundLedger
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
-from hearthline.protocol.records import RoundBody, RoundOpening, RoundRecord
+from hearthline.protocol.records import RoundBody, RoundRecord
 from hearthline.protocol.rounds.established import EstablishedWorkers
-from hearthline.protocol.scoring.rewards import PayInput, WorkerRewards, compute_worker_rewards
+from hearthline.protocol.scoring.rewards import (
+    WorkerRewards,
+    compute_validator_rewards,
+    compute_worker_rewards,
+    list_pay_inputs,
+)
 from hearthline.protocol.shards import derive_shard_seed
 from hearthline.protocol.training.stopping import TrainingProgress
 
 
-def recompute_worker_rewards(body: RoundBody) -> WorkerRewards:
-    """Return the rewards that follow from the credits in `body`."""
-    inputs = [
-        PayInput(item.credit, item.commit.body.sequence_count, item.standing, item.deferral_reason)
-        for item in body.updates
-    ]
-    return compute_worker_rewards(body.opening, body.challenge.rules, inputs)
+def recompute_rewards(
+    body: RoundBody,
+) -> tuple[WorkerRewards | frozen_rewards.WorkerRewards, list[int]]:
+    """Return the rewards that follow from the credits and the validators' work in `body`."""
+    opening, rules = body.opening, body.challenge.rules
+    pay_units = [0 if result.suspension_reason else result.pay_units for result in body.validators]
+    compute_amounts = functools.partial(compute_validator_rewards, opening, rules, pay_units)
+    if opening.protocol_version == v5.VERSION:
+        max_amount = frozen_rewards.compute_max_validator_amount(body)
+        return frozen_rewards.recompute_worker_rewards(body), compute_amounts(max_amount)
+    inputs = list_pay_inputs(body.updates)
+    workers = compute_worker_rewards(opening, rules, inputs, sum(compute_amounts()))
+    return workers, compute_amounts(workers.max_validator_amount)
 
 
 def find_transfer_problems(body: RoundBody) -> Iterator[str]:
     """Check that each transfer of one round has its cause, and each cause its transfer."""
-    number = body.opening.round_number
+    number, is_version_5 = body.opening.round_number, body.opening.protocol_version == v5.VERSION
     awards = {update.commit.key: update.reward for update in body.updates if update.reward}
     causes = {
         (
@@ -58,13 +72,23 @@ def find_transfer_problems(body: RoundBody) -> Iterator[str]:
                 yield f"the refund of {key} is malformed"
             continue
         if transfer.reason is TransferReason.AUDIT_WAIVED:
-            if not 0 < transfer.audited_round <= body.opening.parameters.last_waived_round:
+            last_round = body.opening.parameters.last_waived_round
+            # An earlier round can have waived a claim, and the operator can have reset the waiver.
+            if not (not transfer.released) <= transfer.audited_round <= last_round:
                 yield f"the audit of {key} is waived, although last_waived_round does not cover it"
+            if not (transfer.vested or is_version_5):
+                yield f"the waiver of {key} vests nothing"
         elif cause not in causes:
             yield f"the transfer of {key} has no {transfer.reason} of its own"
         causes.discard(cause)
-        if transfer.released and not (is_release(transfer, number) and transfer.released > 0):
+        is_waived = transfer.reason is TransferReason.AUDIT_WAIVED and not is_version_5
+        may_release = is_release(transfer, number) or (
+            is_waived and transfer.vested == transfer.released
+        )
+        if transfer.released and not (may_release and transfer.released > 0):
             yield f"{transfer.reason} of {key} releases {transfer.released}"
+        if transfer.dropped and not is_failure:
+            yield f"{transfer.reason} of {key} drops {transfer.dropped}"
         amounts = (transfer.vested, transfer.forfeited)
         if min(amounts) < 0 or (transfer.vested if is_failure else transfer.forfeited):
             yield f"{transfer.reason} of {key} vests {amounts[0]} and forfeits {amounts[1]}"
@@ -81,6 +105,18 @@ def find_transfer_problems(body: RoundBody) -> Iterator[str]:
             yield f"the audit of {audit.target.shard.worker} ignores the round's audit_tolerance"
 
 
+def _is_waived_claim(transfer: Transfer) -> bool:
+    return transfer.reason is TransferReason.AUDIT_WAIVED and transfer.released > 0
+
+
+def _check_separate_claims(body: RoundBody, separate_keys: Set[PublicKey]) -> Iterator[str]:
+    """`separate_keys` allows for the most claims that the ledger can have."""
+    keys = (update.commit.key for update in body.updates if update.deferred_reward)
+    has_room = body.opening.protocol_version > v5.VERSION and not separate_keys.isdisjoint(keys)
+    if has_room and not body.refund_inputs.has_separate_claims:
+        yield "the round's claims share audits, although the audit budget has room"
+
+
 class PendingAmounts:
     """Follows the spending, and each key's pending amount and standing, from round 1 on."""
 
@@ -93,7 +129,7 @@ class PendingAmounts:
         self._claims = ClaimHistory()
         self._fallback = FallbackHistory()
         self._tranches: defaultdict[PublicKey, TrancheBounds] = defaultdict(TrancheBounds)
-        self._progress = TrainingProgress()  # without what was paid for lost rounds
+        self._budget = BudgetHistory()
         self._ejected_keys: set[PublicKey] = set()
         self._last_round = 0
         self._has_lost_rounds = False
@@ -104,12 +140,12 @@ class PendingAmounts:
         pending, state = cls(), vars(frozen)
         # Attributes without structs keep their values.
         vars(pending).update({name: state[name] for name in vars(pending).keys() & state.keys()})
-        ledger = convert_value(frozen._refunds, RefundLedger)
+        ledger = convert_value(frozen._refunds, frozen_refunds.RefundLedger)
         pending._refunds = RefundHistory(ledger, frozen._shortfalls, frozen._refundable_amount)
         pending._established = convert_value(frozen._established, EstablishedWorkers)
         tranches = convert_value(frozen._tranches, dict[str, TrancheBounds])
         pending._tranches = defaultdict(TrancheBounds, tranches)
-        pending._progress = convert_value(frozen._progress, TrainingProgress)
+        pending._budget = BudgetHistory(convert_value(frozen._progress, TrainingProgress))
         return pending
 
     def list_skipped_checks(self) -> list[str]:
@@ -128,12 +164,13 @@ class PendingAmounts:
     def add_round(self, record: RoundRecord) -> list[str]:
         """Apply the next round's awards and transfers, and return their problems."""
         header, body, number = record.header, record.body, record.header.round_number
-        if follows_restore := number > self._last_round + 1:
-            self._has_lost_rounds = True
-            if self._refunds.ledger is not None:
-                self._refunds.ledger.add_lost_payments({})
-        self._last_round = number
-        problems = [*self._check_budget(record), *self._check_audits(body)]
+        follows_restore, self._last_round = number > self._last_round + 1, number
+        self._has_lost_rounds |= follows_restore
+        problems = list(self._refunds.check_opening(body.opening, follows_restore=follows_restore))
+        counts_before = (self._count_accounts(), self._claims.count_claims())
+        separate_keys = select_separate_keys(body.opening, body.updates, *counts_before)
+        problems += [*_check_separate_claims(body, separate_keys), *self._check_budget(record)]
+        problems += self._check_audits(body)
         counter = ReplayCounter(body, self._rounds)
         counts = {
             (item.shard.worker, item.round_number): counter.count_replays(item)
@@ -143,16 +180,16 @@ class PendingAmounts:
             record, counts, counter.majority, follows_restore=follows_restore
         )
         problems += self._check_keys(record)
-        self._add_awards(body)
+        self._add_awards(body, separate_keys)
         apply_transfers = functools.partial(self._apply_transfers, body, counts, counter.majority)
         problems += apply_transfers([item for item in body.transfers if not item.refunded])
         if header.abandon_reason is None:
             problems += self._refunds.add_round(
                 body,
-                recompute_worker_rewards(body),
+                recompute_rewards(body)[0].shortfalls,
                 self._tranches,
                 self._claims,
-                self._progress.compute_unspent_budget(body.opening.parameters),
+                self._budget.compute_unspent_budget(body.opening),
                 is_budget_exact=not self._has_lost_rounds,
             )
         problems += apply_transfers([item for item in body.transfers if item.refunded])
@@ -160,61 +197,59 @@ class PendingAmounts:
         ledger, has_prepaid = self._refunds.ledger, body.refund_inputs.prepaid_amounts
         is_busy = self.amounts or has_prepaid or header.abandon_reason
         if ledger is None and not (is_busy or self._claims.sum_amounts()):
-            self._refunds.ledger = RefundLedger()  # no period outlasts the last audit
-        self._progress.reserved_amount = ledger.reserved_amount if ledger else 0
+            self._refunds.ledger = frozen_refunds.RefundLedger()  # no period outlasts the audits
         return problems
 
     def _check_budget(self, record: RoundRecord) -> Iterator[str]:
         """Check the round's budget and its releases, and spend its rewards."""
-        header, opening, progress = record.header, record.body.opening, self._progress
-        parameters, budget = opening.parameters, opening.parameters.total_budget
-        max_budget = progress.compute_reward_budget(parameters)
-        if not budget:
-            yield from compare_values("reward_budget", opening.reward_budget, max_budget)
-        elif opening.reward_budget > max_budget:
-            yield f"reward_budget exceeds the {max_budget} that total_budget leaves"
-        is_exact = not (self._has_lost_rounds or (budget and self._refunds.ledger is None))
-        yield from self._check_remaining_budget(opening, is_exact=is_exact)
-        progress.spent_amount += header.worker_reward + header.validator_reward
-        progress.add_round(parameters, header, record.body.refund_inputs.claim_amount)
-        room = max(0, budget - progress.spent_amount - progress.reserved_amount) if budget else None
-        yield from self._claims.check_releases(record.body, room, is_limit_exact=is_exact)
-
-    def _check_remaining_budget(self, opening: RoundOpening, *, is_exact: bool) -> Iterator[str]:
-        """The records bound the room that `total_budget` keeps for earlier claims."""
-        amount = opening.remaining_budget
-        max_amount = self._progress.compute_uncommitted_budget(opening.parameters)
-        if amount is None or max_amount is None:
-            yield from compare_values("remaining_budget", amount, max_amount)
-            return
-        min_amount = opening.reward_budget
-        if is_exact and (ledger := self._refunds.ledger):
-            refund_amount = ledger.sum_claim_refunds()
-            min_amount = max(min_amount, max_amount - self._claims.sum_amounts() - refund_amount)
-        if not min_amount <= amount <= max_amount:
-            yield f"remaining_budget is {amount}, expected {min_amount} to {max_amount}"
+        opening, refunds, claims = record.body.opening, self._refunds, self._claims
+        is_version_5, has_budget = (
+            opening.protocol_version == v5.VERSION,
+            opening.remaining_budget is not None,
+        )
+        is_exact = not (self._has_lost_rounds or (has_budget and refunds.ledger is None))
+        claim_range: tuple[int, float] = (0, math.inf)
+        if is_exact and has_budget:
+            min_amount = 0 if is_version_5 else claims.sum_certain_amounts()
+            claim_range = (min_amount, claims.sum_amounts() + refunds.sum_claim_refunds())
+        self._budget.progress.reserved_amount = (
+            refunds.ledger.reserved_amount if refunds.ledger else 0
+        )
+        yield from self._budget.add_round(record, claim_range)
+        room = self._budget.progress.compute_uncommitted_budget(opening.parameters)
+        yield from claims.check_releases(
+            record.body, room if is_version_5 else None, is_exact=is_exact
+        )
 
     def _check_keys(self, record: RoundRecord) -> Iterator[str]:
         body = record.body
         named_keys, is_proven = set(body.vetted_keys), self._established.is_proven
-        self._claims.add_claims(body, lambda key: key in named_keys or is_proven(key))
-        if body.refund_inputs.expired_keys:
+        inputs, is_exact = body.refund_inputs, not self._has_lost_rounds
+        yield from self._claims.add_claims(
+            body, lambda key: key in named_keys or is_proven(key), is_exact=is_exact
+        )
+        has_waiver = any(item.reason is TransferReason.AUDIT_WAIVED for item in body.transfers)
+        if inputs.expired_keys or inputs.expired_amounts or inputs.waived_claims or has_waiver:
             kept_keys = self._established.list_proven_keys().union(
                 self.amounts,
-                (item.key for item in body.transfers if not item.refunded),
+                named_keys if body.opening.protocol_version > v5.VERSION else (),
+                (
+                    item.key
+                    for item in body.transfers
+                    if not (item.refunded or _is_waived_claim(item))
+                ),
                 (item.commit.key for item in body.updates if item.reward),
             )
-            yield from self._claims.expire_claims(body, kept_keys)
+            yield from self._claims.end_unaudited_claims(body, kept_keys, is_exact=is_exact)
         yield from check_standings(self._established, record)
         for key in sorted(self._ejected_keys.intersection(body.opening.validators)):
             yield f"validator {key} is drawn, although an earlier round ejected it"
         self._ejected_keys.update(result.key for result in body.validators if result.is_slashable)
 
-    def _add_awards(self, body: RoundBody) -> None:
+    def _add_awards(self, body: RoundBody, separate_keys: Set[PublicKey]) -> None:
         number = body.opening.round_number
         vested_keys = {t.key for t in body.transfers if t.vested and t.audited_round == number}
         awards = [(update.commit.key, update.reward) for update in body.updates if update.reward]
-        separate_keys = select_separate_keys(body.opening, body.updates, self._count_accounts())
         for key, amount in awards:
             self.amounts[key] += amount
             if key in vested_keys:
@@ -238,7 +273,7 @@ class PendingAmounts:
         transfers: list[Transfer],
     ) -> Iterator[str]:
         number, parameters = body.opening.round_number, body.opening.parameters
-        self._progress.add_transfers(transfers)
+        self._budget.progress.add_transfers(transfers)
         for transfer in transfers:
             key, reason, vested = transfer.key, transfer.reason, transfer.vested
             pending, tranches = self.amounts[key], self._tranches[key]
@@ -254,7 +289,7 @@ class PendingAmounts:
                 required_count = parameters.first_audit_size
                 if amount := transfer.released - vested:
                     tranches.awards.append(RecordedAward(number, amount, is_refund=True))
-            elif reason is TransferReason.AUDIT_WAIVED:
+            elif reason is TransferReason.AUDIT_WAIVED and not transfer.released:
                 tranches.apply_waiver(transfer.audited_round)
                 later_amount = tranches.sum_unaudited(parameters.last_waived_round)
                 if remainder < later_amount:

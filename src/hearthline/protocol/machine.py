@@ -397,6 +397,12 @@ class StateMachine:
                 pattern = self.pool.parameters.payout_address_pattern
                 if entry.pattern not in (msgspec.UNSET, pattern):
                     return Refusal(ErrorCode.UNAVAILABLE, "payout_address_pattern has just changed")
+            case entries.SetParameters(is_initial=False) | entries.StartJob() if (
+                refusal := self.pool.progress.check_total_budget(
+                    self.pool.parameters, entry.parameters
+                )
+            ):
+                return refusal
             case entries.StartJob():
                 spec = self.list_jobs()[-1].model
                 return start_job(self.pool, entry, spec, self._count_open_batches())

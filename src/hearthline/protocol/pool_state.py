@@ -97,6 +97,12 @@ class PoolState(msgspec.Struct, kw_only=True):
         """The number of rounds that the unused held-out batches can serve."""
         return self.batch_usage.count_usable_batches(self.data) // self.batches_per_round
 
+    @property
+    def has_unsettled_pay(self) -> bool:
+        """Whether a round without training would audit or release pay."""
+        vesting = self.vesting
+        return vesting.needs_audits or any(map(self.established.is_proven, vesting.waived_amounts))
+
     def find_job_number(self, round_number: int) -> int:
         """Return the job of round `round_number`."""
         return 1 + sum((job.last_round or 0) < round_number for job in self.ended_jobs)
@@ -198,7 +204,7 @@ class PoolState(msgspec.Struct, kw_only=True):
             return "a storage node to be registered"
         if self.awaits_validators:
             return "the validators to start; `hearthline pool resume` opens round 1 now"
-        if (stop_reason := self.get_stop_reason()) and not self.vesting.needs_audits:
+        if (stop_reason := self.get_stop_reason()) and not self.has_unsettled_pay:
             return f"the operator: {stop_reason}"
         count, quorum_size = len(self.get_active_validators()), self.parameters.quorum_size
         if count < quorum_size and any(stake.unconfirmed for stake in self.stakes.values()):

@@ -155,12 +155,18 @@ class RoundOpening(msgspec.Struct, frozen=True, kw_only=True):
     ticket_bits: int  # the least difficulty of a ticket
     reward_budget: int  # the most that the round pays
     remaining_budget: int | None = None  # of `total_budget`, for the round's pay and its claims
+    # Of the workers' part, for unvetted keys' failed tests. Validators signed version 5 without it.
+    max_suspect_percent: int | msgspec.UnsetType = msgspec.UNSET
     validators: tuple[PublicKey, ...]
     data: tuple[DataSegment, ...]
     parameters: Parameters
     reference: Reference
     schedule: ScheduleState
     procedure: TrainingProcedure
+
+    def get_max_suspect_percent(self) -> int:
+        """Return `max_suspect_percent`, or 100 without it."""
+        return 100 if self.max_suspect_percent is msgspec.UNSET else self.max_suspect_percent
 
 
 class RoundChallenge(msgspec.Struct, frozen=True):

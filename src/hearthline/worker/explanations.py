@@ -53,7 +53,9 @@ def describe_reward(opening: RoundOpening, header: RoundHeader, result: UpdateRe
     )
     if (count := result.commit.body.sequence_count) < shard_size:
         text += f" Training {count} of {shard_size} sequences lowered the reward."
-    budget, _ = compute_reward_pools(parameters, opening.reward_budget)
-    if header.worker_reward + header.reveal_count >= budget:  # each reward is rounded down
-        text += f" Rewards were scaled down: the round's updates shared {budget:,}."
+    amount = header.worker_reward + header.deferred_amount
+    slack = header.reveal_count + len(opening.validators)  # each reward is rounded down
+    is_budget_spent = amount + header.validator_reward + slack >= opening.reward_budget
+    if is_budget_spent or amount + header.reveal_count >= full_reward:
+        text += f" Rewards were scaled down: the round's updates shared {amount:,}."
     return text

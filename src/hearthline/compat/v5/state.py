@@ -10,6 +10,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.compat.v5 import VERSION
+from hearthline.compat.v5.ledger import VestingLedger, upgrade_ledger
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import Genesis
@@ -35,9 +36,10 @@ def decode_state(checkpoint: bytes) -> PoolState:
     values = {
         field.name: msgspec.msgpack.decode(stored[field.name], type=field.type)
         for field in msgspec.structs.fields(PoolState)
-        if field.name in stored.keys() - _RESET_FIELDS
+        if field.name in stored.keys() - _RESET_FIELDS - {"vesting"}
     }
-    pool = PoolState(**values)
+    vesting = upgrade_ledger(msgspec.msgpack.decode(stored["vesting"], type=VestingLedger))
+    pool = PoolState(**values, vesting=vesting)
     pool.storage_health.set_nodes(pool.storage_nodes)
     return pool
 

@@ -14,7 +14,6 @@ from hearthline.protocol.ledger.pending import (
     AccountId,
     AccountIndex,
     PendingAccount,
-    build_separate_id,
     get_key,
 )
 from hearthline.protocol.ledger.suspects import compute_suspect_quota
@@ -36,6 +35,7 @@ def list_audit_queue(
     Postponed audits wait while there are others. Each one also lowers the priority of other updates
     of its round, whose model may be lost. Suspect claims of unproven keys cost nothing to make, so
     only as many keep their rank as `suspect_credit` covers. The others get spare audits.
+    While they may dilute a whole round, one of them goes first, to show a flood early.
     """
     accounts, number = ledger.accounts | ledger.claims, opening.round_number
     postponed = (account for account in accounts.values() if account.retry_round > number)
@@ -45,13 +45,13 @@ def list_audit_queue(
     def get_priority(account_id: AccountId) -> tuple[bool, int]:
         account = accounts[account_id]
         tranche = account.next_tranche
-        priority = tranche.amount * (number - tranche.first_round) ** 2
+        priority = max(1, tranche.amount) * (number - tranche.first_round) ** 2
         if not (account.held or get_key(account_id) in audited_keys):
             priority *= FIRST_AUDIT_PRIORITY_FACTOR
         postponed_count = postponed_counts.get(tranche.samples[0].round_number, 0)
         return account.in_audit is not None, priority >> 2 * postponed_count
 
-    blocked_ids = _find_blocked_accounts(ledger.accounts)
+    blocked_ids = _find_blocked_accounts(ledger)
     ids = [item for item in accounts if item not in blocked_ids]
     due_ids = [item for item in ids if accounts[item].retry_round <= number]
     ranking = sorted(due_ids or ids, key=get_priority, reverse=True)
@@ -64,11 +64,15 @@ def list_audit_queue(
     suspect_ids: list[AccountId] = []
     pending_keys = AccountIndex(ledger.accounts)  # whose claims follow the audit of their account
     suspect_quota = compute_suspect_quota(opening, ledger.suspect_credit, ledger.false_claim_count)
-    for account_id in (item for item in ranking if item not in first_ids):
+    needs_probe = opening.get_max_suspect_percent() == 100 and ledger.refunds.awaits_suspects
+    for account_id in [item for item in ranking if item not in first_ids]:
         account = accounts[account_id]
         is_suspect = account.is_suspect and get_key(account_id) not in proven_keys
         if is_suspect and (account.in_audit or get_key(account_id) not in pending_keys):
             is_suspect, suspect_quota = suspect_quota <= 0, suspect_quota - 1
+            if needs_probe and not is_suspect:
+                first_ids[account_id], needs_probe = None, False
+                continue
         (suspect_ids if is_suspect and not account.in_audit else main_ids).append(account_id)
     return [*first_ids, *_interleave_queue(accounts, main_ids, number), *suspect_ids]
 
@@ -79,14 +83,16 @@ def _rank_dispute(claim: PendingAccount) -> tuple[bool, int, bool]:
     return claim.dispute.is_refuted, len(claim.dispute.accusations), claim.in_audit is not None
 
 
-def _find_blocked_accounts(accounts: Mapping[AccountId, PendingAccount]) -> set[AccountId]:
-    """Return the shared accounts with a refund whose sample still awaits its own audit."""
-    keys = {key for item in accounts if (key := get_key(item)) != item and key in accounts}
+def _find_blocked_accounts(ledger: VestingLedger) -> set[AccountId]:
+    """Return the shared accounts with a refund whose sample awaits another audit."""
+    accounts = ledger.accounts
+    other_ids = (*(item for item in accounts if "/" in item), *ledger.claims)
     return {
         key
-        for key in keys
-        for tranche in accounts[key].tranches
-        if build_separate_id(tranche.samples[0]) in accounts
+        for account_id in other_ids
+        if (key := get_key(account_id)) in accounts
+        for tranche in ledger.get_account(account_id).tranches
+        if any(item.samples[0] == tranche.samples[0] for item in accounts[key].tranches)
     }
 
 

@@ -8,15 +8,17 @@ from hearthline.protocol.crypto import Seed
 from hearthline.protocol.ledger.pending import (
     PendingAccount,
 )
-from hearthline.protocol.ledger.refunds import Award
+from hearthline.protocol.ledger.periods import Award
 from hearthline.protocol.ledger.tranches import DRAW_LIMIT, Tranche
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.sampling import draw_integers
+from hearthline.protocol.sampling import draw_exponentials, draw_integers
 
 SAMPLE_COUNT = 2  # one for the audit of an amount, and one for its held half
 # An audit needs only `audit_size` auditors if a failure would forfeit a held amount of at least
 # 1 / MAX_COLLATERAL_RATIO of the audited one, which far exceeds what colluding auditors can win.
 MAX_COLLATERAL_RATIO = 4
+
+Draws = tuple[int, int, float]  # for both samples of a tranche, and for its parts
 
 
 def get_auditor_count(parameters: Parameters, amount: int, collateral: int) -> int:
@@ -27,16 +29,16 @@ def get_auditor_count(parameters: Parameters, amount: int, collateral: int) -> i
 
 def attach_draws(
     awards: Sequence[Award], seed: Seed, *labels: str
-) -> Iterator[tuple[Award, Sequence[int]]]:
+) -> Iterator[tuple[Award, Draws]]:
     """Pair each of `awards` with the secret draws that `build_credited_account` needs."""
     draws = draw_integers(seed, SAMPLE_COUNT * len(awards), DRAW_LIMIT, *labels)
     columns = draws.reshape(-1, SAMPLE_COUNT).T.tolist()
-    columns.append(draw_integers(seed, len(awards), DRAW_LIMIT, "parts", *labels).tolist())
+    columns.append(draw_exponentials(seed, len(awards), "parts", *labels).tolist())
     return zip(awards, zip(*columns, strict=True), strict=True)
 
 
 def build_credited_account(
-    account: PendingAccount, round_number: int, award: Award, draws: Sequence[int], award_count: int
+    account: PendingAccount, round_number: int, award: Award, draws: Draws, award_count: int
 ) -> PendingAccount:
     """Return a copy of `account` with `award` in its unaudited tranche.
 

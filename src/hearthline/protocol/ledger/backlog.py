@@ -1,6 +1,6 @@
 """How many accounts may await an audit, and what a round does if more wait."""
 
-from collections.abc import Iterable
+from collections.abc import Sequence
 
 from hearthline.protocol.committees.audits import compute_audits_per_round
 from hearthline.protocol.crypto import PublicKey
@@ -17,13 +17,19 @@ def count_first_audits(opening: RoundOpening) -> int:
 
 
 def select_separate_keys(
-    opening: RoundOpening, updates: Iterable[UpdateResult], account_count: int
+    opening: RoundOpening, updates: Sequence[UpdateResult], account_count: int, claim_count: int
 ) -> set[PublicKey]:
-    """Return the keys of `updates` that get separate accounts beside `account_count` others."""
-    paid_updates = [update for update in updates if update.reward]
-    max_count = MAX_AUDIT_BACKLOG_ROUNDS * count_first_audits(opening)
-    has_room = account_count + len(paid_updates) <= max_count
-    return {update.commit.key for update in paid_updates} if has_room else set()
+    """Return the keys of `updates` that get separate accounts or claims beside the existing ones.
+
+    Claims are free, so they take no room from pending pay.
+    """
+    room = MAX_AUDIT_BACKLOG_ROUNDS * count_first_audits(opening) - account_count
+    paid = [update for update in updates if update.reward]
+    if len(paid) > room:
+        return set()
+    deferred = [update for update in updates if update.deferred_reward]
+    has_room = claim_count + len(paid) + len(deferred) <= room
+    return {update.commit.key for update in (paid + deferred if has_room else paid)}
 
 
 def describe_backlog(opening: RoundOpening, departed_count: int) -> str | None:

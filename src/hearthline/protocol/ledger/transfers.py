@@ -27,3 +27,4 @@ class Transfer(msgspec.Struct, frozen=True, gc=False):
     audited_round: int  # of the update that was replayed, or else of the award or refund
     refunded: int = 0  # becomes pending
     released: int = 0  # deferred until this audit; what is not `vested` of it becomes pending
+    dropped: int = 0  # deferred until this failed audit

@@ -8,12 +8,12 @@ amount, so no mix of honest and dishonest updates can expect more than its hones
 passed amount is held, and takes part in the next audit's draw with an independent sample, which
 makes every such mix a loss.
 
-Deferred updates have *claims*: accounts whose amounts are not spent, and dilute no award. An audit
-draws from a claim in the same way, and a pass releases it.
+Deferred updates have *claims*: accounts whose amounts are reserved, but not yet spent. They are
+separate or shared in the same way, and a pass releases them.
 """
 
 from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence, Set
+from collections.abc import Iterator, Mapping, Sequence, Set
 from functools import partial
 
 import msgspec
@@ -27,11 +27,11 @@ from hearthline.protocol.committees.records import (
 from hearthline.protocol.crypto import PublicKey, Seed, hash_tagged
 from hearthline.protocol.ledger.audit_samples import (
     SAMPLE_COUNT,
+    Draws,
     attach_draws,
     build_credited_account,
     get_auditor_count,
 )
-from hearthline.protocol.ledger.claim_periods import RoundShares
 from hearthline.protocol.ledger.pending import (
     CLAIM_SUFFIX,
     AccountId,
@@ -41,17 +41,16 @@ from hearthline.protocol.ledger.pending import (
     build_separate_id,
     get_key,
 )
+from hearthline.protocol.ledger.periods import Award
 from hearthline.protocol.ledger.postings import Deferral, Postings, RoundPay, select_replayed_keys
-from hearthline.protocol.ledger.refunds import Award, RefundInputs, RefundLedger
-from hearthline.protocol.ledger.suspects import FAILED_AUDIT_COST, compute_last_expiring_round
-from hearthline.protocol.ledger.tranches import DRAW_LIMIT, Tranche
+from hearthline.protocol.ledger.refunds import RefundInputs, RefundLedger
+from hearthline.protocol.ledger.suspects import FAILED_AUDIT_COST
+from hearthline.protocol.ledger.tranches import Tranche
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import RoundOpening
 
 RETRY_BACKOFF_FACTOR = 3  # an audit that has stalled n times is postponed for this ** n rounds
 MAX_RETRY_DELAY = 27  # rounds
-MAX_CLAIM_COUNT = 50_000  # beyond it, claims of keys without other pay expire, suspect ones first
 
 
 class VestingLedger(msgspec.Struct):
@@ -60,7 +59,9 @@ class VestingLedger(msgspec.Struct):
     accounts: dict[str, PendingAccount] = {}
     pending_amount: int = 0
     claims: dict[str, PendingAccount] = {}  # oldest first
-    deferred_amount: int = 0
+    # By key: suspect claims that a waiver has left without an audit, until the key passes one.
+    waived_amounts: dict[str, int] = {}
+    deferred_amount: int = 0  # of `claims` and `waived_amounts`
     # Whose last audit has failed. A key is forgotten once it has neither an account nor a claim.
     failed_keys: list[PublicKey] = []
     refunds: RefundLedger = msgspec.field(default_factory=RefundLedger)
@@ -105,6 +106,11 @@ class VestingLedger(msgspec.Struct):
                 remaining[get_key(claim_id)] -= amount
                 tranche.amount -= amount
                 self.deferred_amount -= amount
+        for key, waived_amount in self.waived_amounts.items():
+            amount = min(waived_amount, remaining[key])
+            remaining[key] -= amount
+            self.waived_amounts[key] -= amount
+            self.deferred_amount -= amount
         self.refunds.add_lost_payments(+remaining)
 
     def sum_amounts_by_key(self) -> dict[PublicKey, int]:
@@ -158,8 +164,7 @@ class VestingLedger(msgspec.Struct):
         *,
         separate_keys: Set[PublicKey] = frozenset(),
         deferrals: Sequence[Deferral] = (),
-        shares: RoundShares | None = None,
-        max_released_amount: int = DRAW_LIMIT,
+        max_suspect_percent: int = 100,
         max_suspect_credit: int = FAILED_AUDIT_COST,
         prepared: Postings | None = None,
     ) -> list[Transfer]:
@@ -174,7 +179,13 @@ class VestingLedger(msgspec.Struct):
         self.suspect_credit = min(max(0, credit), max_suspect_credit)
         replayed_keys = select_replayed_keys(round_number, audits)
         pay = RoundPay(
-            round_number, sample_seed, awards, replayed_keys, separate_keys, deferrals, shares
+            round_number,
+            sample_seed,
+            awards,
+            replayed_keys,
+            separate_keys,
+            deferrals,
+            max_suspect_percent,
         )
         transfers = self._adopt_postings(
             prepared if prepared and prepared.pay == pay else self.start_postings(pay)
@@ -189,19 +200,17 @@ class VestingLedger(msgspec.Struct):
                 account.retry_round = round_number + delay
         # Failures come first, so that they also forfeit what another audit of the key would vest.
         failed_keys = {audit.target.shard.worker for audit in audits if not audit.is_passed}
-        forfeited_amounts = self._remove_accounts(failed_keys)
+        removed_amounts = self._remove_accounts(failed_keys)
         for audit in sorted(audits, key=lambda audit: audit.is_passed):
             target, key = audit.target, audit.target.shard.worker
             if not audit.is_passed:
-                amount = forfeited_amounts.pop(key, 0)
-                self.refunds.forfeit_claims(key, amount)
-                reason = TransferReason.AUDIT_FAILED
-                transfers.append(Transfer(key, 0, amount, reason, target.round_number))
+                amount, deferred_amount = removed_amounts.pop(key, (0, 0))
+                self.refunds.forfeit_claims(key, amount + deferred_amount)
+                reason, number = TransferReason.AUDIT_FAILED, target.round_number
+                transfers.append(Transfer(key, 0, amount, reason, number, dropped=deferred_amount))
             elif target.round_number < round_number and key not in failed_keys:
                 if (account_id := self._find_account_id(target)) in self.claims:
-                    limits = (round_number, sample_seed, max_released_amount)
-                    transfers.append(self._release_claim(account_id, *limits))
-                    max_released_amount -= transfers[-1].released
+                    transfers.append(self._release_claim(account_id, round_number, sample_seed))
                 else:
                     amount = self._vest_audited(account_id, round_number)
                     transfers.append(_build_vesting(target, amount))
@@ -214,7 +223,10 @@ class VestingLedger(msgspec.Struct):
         return transfers
 
     def waive_audits(self, last_round: int) -> list[Transfer]:
-        """Vest the pay of rounds up to `last_round` in each open audit of one of those rounds."""
+        """Vest the pay of rounds up to `last_round` in each open audit of one of those rounds.
+
+        Pay that shares a part with a later round vests with the audit of the later rounds.
+        """
         transfers = []
         for account_id, account in list(self.accounts.items()) if last_round else ():
             if account.in_audit and (number := account.audit_target.round_number) <= last_round:
@@ -227,40 +239,23 @@ class VestingLedger(msgspec.Struct):
                 else:
                     account.in_audit = later
                 account.reset_audit()
-                key, amount = get_key(account_id), previous_amount - account.amount
-                transfers.append(Transfer(key, amount, 0, TransferReason.AUDIT_WAIVED, number))
-                self.pending_amount -= amount
+                if amount := previous_amount - account.amount:
+                    reason = TransferReason.AUDIT_WAIVED
+                    transfers.append(Transfer(get_key(account_id), amount, 0, reason, number))
+                    self.pending_amount -= amount
                 if not account.amount:
                     del self.accounts[account_id]
         return transfers
 
-    def expire_claims(
-        self, opening: RoundOpening, is_proven: Callable[[PublicKey], bool]
-    ) -> dict[PublicKey, bool]:
-        """Drop the claims that will get no audit. Return, by key, whether one was disputed.
-
-        A key without other pay may be one of any number of Sybils. Waived rounds cannot be
-        replayed, and a deferred update is paid only after a replay.
-        """
-        if not self.claims:
-            return {}
-        parameters, accounts = opening.parameters, AccountIndex(self.accounts)
-        last_round = compute_last_expiring_round(opening, self.false_claim_count)
-        expired: dict[PublicKey, bool] = {}
-        for claim_id, claim in sorted(self.claims.items(), key=lambda item: not item[1].is_suspect):
-            if claim.in_audit:
-                if claim.audit_target.round_number <= parameters.last_waived_round:
-                    key = get_key(claim_id)
-                    expired[key] = expired.get(key, False) or claim.dispute is not None
-                    self._close_claim_audit(claim_id)
-                continue
-            is_old = claim.is_suspect and claim.next_tranche.first_round <= last_round
-            if (is_old or len(self.claims) > MAX_CLAIM_COUNT) and not claim.dispute:
-                key = get_key(claim_id)
-                if not (key in accounts or is_proven(key)):
-                    self.deferred_amount -= self.claims.pop(claim_id).amount
-                    expired.setdefault(key, False)
-        return expired
+    def close_claim_audit(self, claim_id: AccountId) -> Tranche:
+        """Remove and return the audited part of a claim."""
+        claim = self.claims[claim_id]
+        tranche, claim.in_audit = claim.next_tranche, None
+        claim.reset_audit()
+        self.deferred_amount -= tranche.amount
+        if claim.unaudited is None:
+            del self.claims[claim_id]
+        return tranche
 
     def describe_stalled_audits(self) -> str | None:
         """Return the remedy for the oldest audit that has stalled repeatedly, if there is one."""
@@ -270,7 +265,8 @@ class VestingLedger(msgspec.Struct):
             return None
         tranche = min(stalled, key=lambda item: item.samples[0].round_number)
         number = tranche.samples[0].round_number
-        last_round = max([number, *(part.round_number for part in tranche.parts[:1])])
+        parts = (part for part in tranche.parts if part.sample.round_number <= number)
+        last_round = max([number, *(part.round_number for part in parts)])
         return (
             f"the audits of {len(stalled)} keys are stalled; the oldest replays round {number}. If "
             "its starting model is lost, run `hearthline pool rebuild --round N` for the round "
@@ -281,19 +277,19 @@ class VestingLedger(msgspec.Struct):
         """Return the number of accounts that belong to none of `active_keys`."""
         return sum(get_key(item) not in active_keys for item in self.accounts.keys() - active_keys)
 
-    def build_refund_inputs(self, remaining_budget: int | None) -> RefundInputs:
-        """Return the inputs of the refunds that are due, within `remaining_budget` if any."""
-        if not (self.refunds.periods or self.refunds.claim_periods):
+    def build_refund_inputs(self) -> RefundInputs:
+        """Return the inputs of the refunds that are due."""
+        if not self.refunds.periods:
             return RefundInputs()
         has_claim = AccountIndex(self.claims, CLAIM_SUFFIX).awaits_audit
         awaits_audit = partial(AccountIndex(self.accounts).awaits_audit, max_stall_count=1)
-        return self.refunds.build_inputs(has_claim, awaits_audit, remaining_budget)
+        return self.refunds.build_inputs(has_claim, awaits_audit)
 
     def issue_refunds(
         self, round_number: int, sample_seed: Seed, inputs: RefundInputs
     ) -> list[Transfer]:
         """Make the refunds of `inputs` pending, and return one transfer per key."""
-        refunds = self.refunds.issue_refunds(round_number, inputs)
+        refunds = self.refunds.issue_refunds(round_number, sample_seed, inputs)
         amounts: Counter[PublicKey] = Counter()
         for refund, draws in attach_draws(refunds, sample_seed, "refunds"):
             key = refund.target.shard.worker
@@ -311,14 +307,16 @@ class VestingLedger(msgspec.Struct):
         for account in (*self.accounts.values(), *self.claims.values()):
             for tranche in account.tranches:
                 samples += tranche.samples
-                samples += (part.sample for part in tranche.parts if part.sample)
+                key = tranche.samples[0].shard.worker
+                samples += (part.sample.build_target(key) for part in tranche.parts)
         return samples
 
     def _find_account_id(self, target: AuditTarget) -> AccountId:
         """Return the account or claim whose audit replays `target`."""
         key, separate_id = target.shard.worker, build_separate_id(target)
         for claim_id in (build_claim_id(separate_id), build_claim_id(key)):
-            if (claim := self.claims.get(claim_id)) and claim.audit_target == target:
+            claim = self.claims.get(claim_id)
+            if claim and claim.in_audit and claim.audit_target == target:
                 return claim_id
         return separate_id if separate_id in self.accounts else key
 
@@ -332,27 +330,14 @@ class VestingLedger(msgspec.Struct):
         list(postings.slices)
         self.accounts, self.claims = postings.accounts, postings.claims
         self.refunds.periods = postings.refunds.periods
-        self.refunds.claim_periods = postings.refunds.claim_periods
         self.pending_amount += postings.pending_amount
         self.deferred_amount += postings.deferred_amount
         return [_build_vesting(award.target, award.amount) for award in postings.replayed_awards]
 
-    def _close_claim_audit(self, claim_id: AccountId) -> Tranche:
-        """Remove and return the audited part of a claim."""
-        claim = self.claims[claim_id]
-        tranche, claim.in_audit = claim.next_tranche, None
-        claim.reset_audit()
-        self.deferred_amount -= tranche.amount
-        if claim.unaudited is None:
-            del self.claims[claim_id]
-        return tranche
-
-    def _release_claim(
-        self, claim_id: AccountId, round_number: int, seed: Seed, max_amount: int
-    ) -> Transfer:
+    def _release_claim(self, claim_id: AccountId, round_number: int, seed: Seed) -> Transfer:
         """Pay a claim whose audit has passed. Of several updates, half awaits the second sample."""
-        key, tranche = get_key(claim_id), self._close_claim_audit(claim_id)
-        amount = min(tranche.amount, max_amount)
+        key, tranche = get_key(claim_id), self.close_claim_audit(claim_id)
+        amount = tranche.amount
         if pending_amount := amount // 2 if tranche.award_count > 1 else 0:
             awards = [Award(tranche.samples[1], pending_amount)]
             award, draws = next(attach_draws(awards, seed, "release", key))
@@ -360,14 +345,17 @@ class VestingLedger(msgspec.Struct):
         number, reason = tranche.samples[0].round_number, TransferReason.AUDIT_PASSED
         return Transfer(key, amount - pending_amount, 0, reason, number, released=amount)
 
-    def _remove_accounts(self, keys: Set[PublicKey]) -> Counter[PublicKey]:
-        """Remove every account and claim of `keys`, and return each key's pending amount."""
-        amounts: Counter[PublicKey] = Counter()
+    def _remove_accounts(self, keys: Set[PublicKey]) -> dict[PublicKey, tuple[int, int]]:
+        """Remove every account and claim of `keys`. Return each key's pending and deferred sums."""
+        amounts = {}
         if keys:
             accounts, claims = AccountIndex(self.accounts), AccountIndex(self.claims, CLAIM_SUFFIX)
             for key in keys:
-                self.deferred_amount -= sum(self.claims.pop(i).amount for i in claims.list_ids(key))
-                amounts[key] = sum(self.accounts.pop(i).amount for i in accounts.list_ids(key))
+                deferred_amount = sum(self.claims.pop(item).amount for item in claims.list_ids(key))
+                deferred_amount += self.waived_amounts.pop(key, 0)
+                self.deferred_amount -= deferred_amount
+                amount = sum(self.accounts.pop(item).amount for item in accounts.list_ids(key))
+                amounts[key] = (amount, deferred_amount)
         return amounts
 
     def _add_award(
@@ -375,7 +363,7 @@ class VestingLedger(msgspec.Struct):
         account_id: AccountId,
         round_number: int,
         award: Award,
-        draws: Sequence[int],
+        draws: Draws,
         award_count: int,
     ) -> None:
         account = self.accounts.get(account_id) or PendingAccount()

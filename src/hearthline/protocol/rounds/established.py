@@ -7,7 +7,7 @@ from msgspec.structs import replace
 
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.ledger.transfers import TransferReason
-from hearthline.protocol.records import RoundBody, RoundHeader, RoundOpening
+from hearthline.protocol.records import RoundBody, RoundHeader, RoundOpening, UpdateResult
 from hearthline.protocol.scoring.decisions import Standing
 from hearthline.protocol.slices import iterate_slices
 
@@ -16,6 +16,14 @@ SLOT_ROUNDS_PER_SHARD = 4
 MAX_HELD_PERCENT = 95  # of the capacity, so that no set of keys can exclude all newcomers
 FULL_PERCENT = 90  # of the capacity; with this many updates, a held slot can exclude another key
 MAX_IDLE_ROUND_COUNT = 5000  # after which an absent key is no longer vetted; bounds a checkpoint
+
+
+def needs_vetting_audit(opening: RoundOpening, update: UpdateResult) -> bool:
+    """Return whether an audit of `update` would vet its key, so that it needs one even unpaid."""
+    procedure = opening.procedure
+    if not update.credit or update.standing.is_vetted or procedure.mode == "open":
+        return False
+    return update.commit.body.sequence_count >= procedure.shard_sequence_count
 
 
 class WorkerStanding(msgspec.Struct, array_like=True, gc=False):

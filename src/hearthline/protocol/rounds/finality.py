@@ -17,6 +17,7 @@ from hearthline.protocol.ledger.postings import Postings, RoundPay
 from hearthline.protocol.ledger.refunds import RefundInputs
 from hearthline.protocol.ledger.suspects import compute_max_credit, count_false_claims
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
+from hearthline.protocol.ledger.unaudited_claims import EndedClaims, end_unaudited_claims
 from hearthline.protocol.messages import HeaderStatement
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
@@ -48,7 +49,7 @@ def finalize_round(
     results = round_.committees.build_results()
     if round_.abandon_reason is not None:
         results = _discard_outcomes(results)
-    workers = cache.settle_workers(pool, round_)
+    workers = cache.settle_workers(pool, round_, sum(_compute_validator_rewards(round_, results)))
     pay = cache.build_pay(pool, round_, results.audits, results.sample_disputes)
     disputed_keys = pool.vesting.list_disputed_keys()
     body, has_waived_dispute = _settle_round(pool, round_, results, workers, pay, cache.postings)
@@ -78,6 +79,14 @@ def _discard_outcomes(results: CommitteeResults) -> CommitteeResults:
     return results._replace(sample_disputes={}, fallback_reason=None, reference_limits=None)
 
 
+def _compute_validator_rewards(
+    round_: Round, results: CommitteeResults, max_amount: int | None = None
+) -> list[int]:
+    assert round_.challenge is not None
+    pay_units = [validator.pay_units for validator in results.validators]
+    return compute_validator_rewards(round_.opening, round_.challenge.rules, pay_units, max_amount)
+
+
 def _settle_round(
     pool: PoolState,
     round_: Round,
@@ -88,33 +97,28 @@ def _settle_round(
 ) -> tuple[RoundBody, bool]:
     """Apply the round's slashes, awards and audits to `pool`.
 
-    Return its body, and whether a waiver has dropped a disputed sample.
+    Return its body, and whether a waiver has ended the audit of a disputed sample.
     """
-    assert round_.challenge is not None
-    opening = round_.opening
-    pay_units = [validator.pay_units for validator in results.validators]
-    rewards = compute_validator_rewards(opening, round_.challenge.rules, pay_units)
-    pool.progress.spent_amount += workers.totals["worker_reward"] + sum(rewards)
-    if workers.credible_amount:
-        pool.progress.last_payout = workers.credible_amount + sum(rewards)
+    opening, vesting, progress = round_.opening, pool.vesting, pool.progress
+    rewards = _compute_validator_rewards(round_, results, workers.max_validator_amount)
+    progress.spent_amount += workers.totals["worker_reward"] + sum(rewards)
+    if workers.credible_amount is not None:
+        full_rewards = _compute_validator_rewards(round_, results)
+        progress.last_payout = workers.credible_amount + sum(full_rewards)
     transfers = _settle_awards(pool, round_, results, workers, pay, prepared)
-    pool.vesting.false_claim_count = count_false_claims(
-        pool.vesting.false_claim_count, opening, transfers, pool.established.is_proven
+    vesting.false_claim_count = count_false_claims(
+        vesting.false_claim_count, opening, transfers, pool.established.is_proven
     )
-    refund_inputs, expired = RefundInputs(), {}
+    refund_inputs, ended = RefundInputs(), EndedClaims()
     if round_.abandon_reason is None:
         audited_keys = {transfer.key for transfer in transfers}
-        expired = pool.vesting.expire_claims(
-            opening, lambda key: key in audited_keys or pool.established.is_proven(key)
+        ended = end_unaudited_claims(
+            vesting, opening, lambda key: key in audited_keys or pool.established.is_proven(key)
         )
-        pool.vesting.refunds.update_shares(transfers, expired)
-        remaining_budget = pool.progress.compute_unspent_budget(opening.parameters)
-        refund_inputs = pool.vesting.build_refund_inputs(remaining_budget)
-        refund_inputs = replace(refund_inputs, expired_keys=tuple(expired))
-        refunds = pool.vesting.issue_refunds(round_.number, pay.sample_seed, refund_inputs)
-        pool.progress.add_transfers(refunds)
-        pool.progress.reserved_amount = pool.vesting.refunds.reserved_amount
-        transfers += refunds
+        refund_inputs = _build_refund_inputs(pool, pay, ended)
+        transfers += ended.transfers
+        transfers += vesting.issue_refunds(round_.number, pay.sample_seed, refund_inputs)
+    progress.add_transfers(transfers)
     body = replace(
         workers.body,
         validators=[
@@ -128,7 +132,18 @@ def _settle_round(
         evidence=results.evidence,
         vetted_keys=tuple(pool.established.named_keys),
     )
-    return body, any(expired.values())
+    return body, ended.has_waived_dispute
+
+
+def _build_refund_inputs(pool: PoolState, pay: RoundPay, ended: EndedClaims) -> RefundInputs:
+    deferred_keys = (item.target.shard.worker for item in pay.deferrals)
+    return replace(
+        pool.vesting.build_refund_inputs(),
+        expired_keys=tuple(ended.expired_amounts),
+        expired_amounts=tuple(ended.expired_amounts.values()),
+        waived_claims=tuple(ended.waived_claims),
+        has_separate_claims=not pay.separate_keys.isdisjoint(deferred_keys),
+    )
 
 
 def _settle_validator(
@@ -154,9 +169,6 @@ def _settle_awards(
             Transfer(award.target.shard.worker, award.amount, 0, reason, number)
             for award in workers.awards
         ]
-    max_released_amount = vesting.deferred_amount
-    if (unspent_budget := pool.progress.compute_unspent_budget(opening.parameters)) is not None:
-        max_released_amount = max(0, unspent_budget - pool.progress.reserved_amount)
     transfers += vesting.settle_round(
         number,
         pay.sample_seed,
@@ -165,14 +177,12 @@ def _settle_awards(
         results.unfinished_audits,
         separate_keys=pay.separate_keys,
         deferrals=pay.deferrals,
-        shares=pay.shares,
+        max_suspect_percent=pay.max_suspect_percent,
         max_suspect_credit=compute_max_credit(opening),
-        max_released_amount=max_released_amount,
         prepared=prepared,
     )
     if round_.abandon_reason is None:
         transfers += vesting.waive_audits(opening.parameters.last_waived_round)
-    pool.progress.add_transfers(transfers)
     return transfers
 
 
@@ -224,12 +234,12 @@ def _advance_pool(
     pool.model, pool.velocity = header.model, header.velocity
     pool.final_mean = round_.committees.mean
     pool.schedule = advance_schedule(body.opening, header)
-    pool.progress.add_round(body.opening.parameters, header, body.refund_inputs.claim_amount)
+    pool.progress.add_round(body.opening.parameters, header)
     if header.job_number != pool.job_number:  # the next job was logged during this round
         pool.reset_training()
     accepted_keys = pool.established.add_round(body, header, renewal)
-    refund_amount = pool.vesting.refunds.sum_claim_refunds()
-    pool.progress.claimed_amount = pool.vesting.deferred_amount + refund_amount
+    pool.progress.reserved_amount = pool.vesting.refunds.reserved_amount
+    pool.progress.claimed_amount = pool.vesting.deferred_amount
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
     departed_count = pool.vesting.count_departed_accounts(accepted_keys)
     backlog_warning = describe_backlog(body.opening, departed_count)

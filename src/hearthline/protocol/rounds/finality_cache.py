@@ -21,16 +21,16 @@ from hearthline.protocol.crypto import (
 )
 from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.ledger.backlog import select_separate_keys
-from hearthline.protocol.ledger.claim_periods import RoundShares
+from hearthline.protocol.ledger.periods import Award
 from hearthline.protocol.ledger.postings import Deferral, Postings, RoundPay, select_replayed_keys
-from hearthline.protocol.ledger.refunds import Award
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
     RoundBody,
+    RoundOpening,
     UpdateResult,
 )
 from hearthline.protocol.rounds.body_hasher import BodyHasher
-from hearthline.protocol.rounds.established import Renewal
+from hearthline.protocol.rounds.established import Renewal, needs_vetting_audit
 from hearthline.protocol.rounds.round import Round
 from hearthline.protocol.scoring.credit import Credit
 from hearthline.protocol.scoring.measurements import Reference, ZeroReason
@@ -53,8 +53,8 @@ class WorkerSettlement:
     totals: Counter[str] = field(default_factory=Counter)  # by field of the header
     awards: list[Award] = field(default_factory=list)
     deferrals: list[Deferral] = field(default_factory=list)  # without their disputes
-    shares: RoundShares | None = None
-    credible_amount: int = 0
+    credible_amount: int | None = None  # as in `WorkerRewards`, like the next
+    max_validator_amount: int | None = None
 
 
 class FinalityCache:
@@ -64,6 +64,7 @@ class FinalityCache:
         self.postings: Postings | None = None
         self._secret = secret
         self._inputs: object = None
+        self._validator_amount = 0
         self._settlement: WorkerSettlement
         self._slices: Iterator[None] = iter(())
         self._renewal: Renewal
@@ -80,8 +81,12 @@ class FinalityCache:
                 for _ in start_step(pool, round_):
                     yield  # with `yield from`, closing this iterator would close the step's too
 
-    def settle_workers(self, pool: PoolState, round_: Round) -> WorkerSettlement:
-        """Return the workers' results."""
+    def settle_workers(
+        self, pool: PoolState, round_: Round, validator_amount: int = 0
+    ) -> WorkerSettlement:
+        """Return the workers' results, given the validators' rewards without `total_budget`."""
+        if round_.opening.reward_budget < round_.opening.parameters.round_reward:
+            self._validator_amount = validator_amount  # otherwise it changes no result
         list(self._start_settlement(pool, round_))
         return self._settlement
 
@@ -105,23 +110,24 @@ class FinalityCache:
             else item
             for item in workers.deferrals
         ]
+        counts = (len(pool.vesting.accounts), len(pool.vesting.claims))
         return RoundPay(
             number,
             derive_round_seed(self._secret, "audit-samples", opening.job_number, number),
             () if opening.procedure.mode == "open" else workers.awards,
             select_replayed_keys(number, audits),
-            select_separate_keys(opening, workers.body.updates, len(pool.vesting.accounts)),
+            select_separate_keys(opening, workers.body.updates, *counts),
             deferrals,
-            workers.shares,
+            opening.get_max_suspect_percent(),
         )
 
     def _start_settlement(self, pool: PoolState, round_: Round) -> Iterator[None]:
-        if self._inputs != (inputs := _get_inputs(round_)):
+        if self._inputs != (inputs := (_get_inputs(round_), self._validator_amount)):
             attempt = round_.committees.attempt if round_.abandon_reason is None else None
             self._inputs, body = inputs, _build_empty_body(round_)
             self._settlement = WorkerSettlement(body, BodyHasher(body), body.opening.reference)
             scores = attempt.updates if attempt else {}
-            self._slices = _settle_workers(self._settlement, round_, scores)
+            self._slices = _settle_workers(self._settlement, round_, scores, self._validator_amount)
         return self._slices
 
     def _start_renewal(self, pool: PoolState, round_: Round) -> Iterator[None]:
@@ -172,7 +178,10 @@ def _build_empty_body(round_: Round) -> RoundBody:
 
 
 def _settle_workers(
-    settlement: WorkerSettlement, round_: Round, scores: Mapping[int, ScoredUpdate]
+    settlement: WorkerSettlement,
+    round_: Round,
+    scores: Mapping[int, ScoredUpdate],
+    validator_amount: int,
 ) -> Iterator[None]:
     """Fill `settlement`, and yield after each slice of the work.
 
@@ -194,9 +203,10 @@ def _settle_workers(
         [result.deferral_reason for result in results],
     )
     yield
-    rewards = compute_worker_rewards(body.opening, body.challenge.rules, list(inputs))
+    rewards = compute_worker_rewards(
+        body.opening, body.challenge.rules, list(inputs), validator_amount
+    )
     pending, deferred, shortfalls = rewards.pending, rewards.deferred, rewards.shortfalls
-    targets: list[AuditTarget] = []
     for start in range(0, count, _UPDATES_PER_SLICE):
         yield
         part = slice(start, start + _UPDATES_PER_SLICE)
@@ -208,18 +218,30 @@ def _settle_workers(
         settlement.totals.update(_sum_updates(updates))
         body.updates.extend(updates)
         sketches = [entry.sketch if entry else b"" for entry in reveals]
-        targets += map(AuditTarget, repeat(round_.number), submissions.shards[part], sketches)
-        awards = map(Award, targets[part], pending[part], shortfalls[part])
+        targets = list(map(AuditTarget, repeat(round_.number), submissions.shards[part], sketches))
+        awards = map(Award, targets, pending[part], shortfalls[part])
         settlement.awards += compress(awards, pending[part])
-        for target, update in zip(targets[part], updates, strict=True):
-            is_contradicted = update.replay and update.replay.is_contradicted and not update.reward
-            if update.deferred_reward or is_contradicted:
-                is_suspect = bool(update.deferral_reason and update.deferral_reason.is_failed_test)
-                settlement.deferrals.append(Deferral(target, update.deferred_reward, is_suspect))
+        for target, update, shortfall in zip(targets, updates, shortfalls[part], strict=True):
+            if not update.reward and (
+                deferral := _build_deferral(body.opening, target, update, shortfall)
+            ):
+                settlement.deferrals.append(deferral)
     yield
-    settlement.shares = rewards.build_shares(targets)
+    settlement.max_validator_amount = rewards.max_validator_amount
     settlement.credible_amount = rewards.credible_amount
     settlement.next_reference = compute_next_reference(body)
+
+
+def _build_deferral(
+    opening: RoundOpening, target: AuditTarget, update: UpdateResult, shortfall: int
+) -> Deferral | None:
+    """Return the claim of an update without pending pay, if it needs an audit."""
+    reason, is_disputed = update.deferral_reason, update.replay and update.replay.is_contradicted
+    if not (update.deferred_reward or is_disputed or needs_vetting_audit(opening, update)):
+        return None
+    is_vetted = update.standing.is_vetted
+    is_suspect = bool(reason and reason.is_failed_test)
+    return Deferral(target, update.deferred_reward, is_suspect, None, shortfall, is_vetted)
 
 
 def _build_updates(

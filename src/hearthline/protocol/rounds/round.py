@@ -91,6 +91,9 @@ def build_opening(spec: ModelSpec, pool: PoolState, round_seed: Seed) -> RoundOp
         ticket_bits=max(parameters.min_ticket_bits, pool.ticket_bits),
         reward_budget=pool.progress.compute_reward_budget(parameters),
         remaining_budget=pool.progress.compute_uncommitted_budget(parameters),
+        max_suspect_percent=pool.vesting.refunds.compute_max_suspect_percent(
+            parameters.round_reward
+        ),
         validators=validators,
         data=pool.data,
         parameters=parameters,

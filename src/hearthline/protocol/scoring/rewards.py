@@ -2,16 +2,14 @@
 
 import itertools
 import operator
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 from statistics import median_high, median_low
 from typing import NamedTuple
 
 import msgspec
 
-from hearthline.protocol.committees.records import AuditTarget
-from hearthline.protocol.ledger.claim_periods import RoundShares, Share, Tier
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.records import RoundOpening, UpdateResult
 from hearthline.protocol.scoring.decisions import DeferralReason, Standing
 from hearthline.protocol.scoring.measurements import ScoringRules
 
@@ -27,51 +25,29 @@ class PayInput(msgspec.Struct, frozen=True, gc=False):
     standing: Standing = Standing.UNVETTED
     deferral_reason: DeferralReason | None = None
 
+    @property
+    def is_suspect(self) -> bool:
+        """Whether it is an unvetted key's failed test, which costs nothing to make."""
+        reason = self.deferral_reason
+        return reason is not None and reason.is_failed_test and not self.standing.is_vetted
+
 
 class WorkerRewards(NamedTuple):
-    """The rewards of a round's updates. Each is pending or deferred, or neither."""
+    """The rewards of a round's updates, by index. Each is pending or deferred, or neither."""
 
-    tiers: list[Tier]
-    full_amounts: list[int]  # without the limit of the round's budget
-    diluted_amounts: list[int]  # without the limit of `total_budget`
-    amounts: list[int]
-    budget: int
-    max_amount: int | None  # what `total_budget` leaves, if that has lowered `amounts`
+    pending: list[int]
+    deferred: list[int]
+    shortfalls: list[int]  # the most that forfeits can refund
+    credible_amount: int | None  # their cost without `total_budget` and suspect updates, if any
+    max_validator_amount: int | None  # if `total_budget` has lowered all rewards
 
-    @property
-    def pending(self) -> list[int]:
-        """Each update's pending reward."""
-        return [0 if tier else item for tier, item in zip(self.tiers, self.amounts, strict=True)]
 
-    @property
-    def deferred(self) -> list[int]:
-        """Each update's deferred reward."""
-        return [item if tier else 0 for tier, item in zip(self.tiers, self.amounts, strict=True)]
-
-    @property
-    def credible_amount(self) -> int:
-        """What the round would cost without `total_budget`, and without claims that are free."""
-        is_credible = map(Tier.SUSPECT.__gt__, self.tiers)
-        return sum(itertools.compress(self.diluted_amounts, is_credible))
-
-    @property
-    def shortfalls(self) -> list[int]:
-        """The most that forfeits can refund to each update that is pending."""
-        return list(map(operator.sub, self.full_amounts, self.diluted_amounts))
-
-    def build_shares(self, targets: Sequence[AuditTarget]) -> RoundShares | None:
-        """Return the paid updates' shares, if repricing can add to one. `targets` is by index."""
-        rows = zip(self.tiers, self.full_amounts, self.diluted_amounts, self.amounts, strict=True)
-        shortfalls = [
-            (full_amount if tier else diluted_amount) - amount if amount else 0
-            for tier, full_amount, diluted_amount, amount in rows
-        ]
-        if not any(shortfalls):
-            return None
-        keys = [target.shard.worker for target in targets]
-        shares = map(Share, self.full_amounts, self.amounts, shortfalls, targets)
-        paid_shares = itertools.compress(zip(self.tiers, keys, shares, strict=True), self.amounts)
-        return RoundShares(self.budget, self.max_amount, list(paid_shares))
+def list_pay_inputs(updates: Iterable[UpdateResult]) -> list[PayInput]:
+    """Return what the rewards of the recorded `updates` depend on."""
+    return [
+        PayInput(item.credit, item.commit.body.sequence_count, item.standing, item.deferral_reason)
+        for item in updates
+    ]
 
 
 def compute_reward_pools(parameters: Parameters, reward_budget: int) -> tuple[int, int]:
@@ -127,55 +103,60 @@ def _limit_rewards(rewards: Sequence[int], shares: Sequence[int], budget: int) -
     return list(map(min, rewards, _pay_shares(shares, sum(shares), budget)))
 
 
-def _get_claim_tier(standing: Standing, reason: DeferralReason) -> Tier:
-    if standing.is_vetted:
-        return Tier.VETTED
-    return Tier.SUSPECT if reason.is_failed_test else Tier.UNTESTED
-
-
 def compute_worker_rewards(
-    opening: RoundOpening, rules: ScoringRules, updates: Sequence[PayInput]
+    opening: RoundOpening,
+    rules: ScoringRules,
+    updates: Sequence[PayInput],
+    validator_amount: int = 0,
 ) -> WorkerRewards:
-    """Return the rewards of `updates`.
+    """Return the rewards of `updates`, which all have one rate, whether deferred or not.
 
-    An update shares the budget with those of its own and of lower tiers. So claims lower no pending
-    pay, and failing a test never raises a rate. Later rounds pay for the claims that are released.
-    If `total_budget` leaves too little for that, all rewards fall by the same factor.
+    If they and the validators' full `validator_amount` exceed `reward_budget`, both fall by the
+    same factor. Only `max_suspect_percent` gives suspect updates a lower rate.
     """
     parameters, credits = opening.parameters, compute_paid_credits(opening, updates)
-    reward = compute_reward_pools(parameters, parameters.round_reward)[0]
-    budget, validator_budget = compute_reward_pools(parameters, opening.reward_budget)
-    pending, totals = Tier.PENDING, [0] * len(Tier)
-    tiers = [
-        _get_claim_tier(item.standing, item.deferral_reason) if item.deferral_reason else pending
-        for item in updates
-    ]
-    for tier, credit in zip(tiers, credits, strict=True):
-        totals[tier] += credit
-    divisors = [max(1, total) for total in itertools.accumulate(totals)]
+    reward = budget = compute_reward_pools(parameters, parameters.round_reward)[0]
     full_amounts = _pay_shares(credits, rules.full_reward_credit, reward)
-    amounts = [
-        amount if (amount := budget * credit // divisors[tier]) < limit else limit
-        for tier, credit, limit in zip(tiers, credits, full_amounts, strict=True)
+    max_validator_amount = None
+    if (cost := min(reward, sum(full_amounts)) + validator_amount) > opening.reward_budget:
+        max_validator_amount = opening.reward_budget * validator_amount // cost
+        budget = opening.reward_budget - max_validator_amount
+    suspect_credits = [
+        credit if item.deferral_reason and item.is_suspect else 0
+        for credit, item in zip(credits, updates, strict=True)
     ]
-    rewards = WorkerRewards(tiers, full_amounts, amounts, amounts, budget, None)
-    if opening.remaining_budget is None:
-        return rewards
-    max_amount = opening.remaining_budget - validator_budget
-    if (total := sum(amounts)) <= max_amount:
-        return rewards
-    return rewards._replace(amounts=_pay_shares(amounts, total, max_amount), max_amount=max_amount)
+    other_credits = list(map(operator.sub, credits, suspect_credits))
+    other_amount = sum(itertools.compress(full_amounts, other_credits))
+    suspect_budget = max(budget * opening.get_max_suspect_percent() // 100, budget - other_amount)
+    if budget * sum(suspect_credits) <= suspect_budget * sum(credits):
+        amounts = _limit_rewards(full_amounts, credits, budget)
+    else:
+        suspect_amounts = _limit_rewards(full_amounts, suspect_credits, suspect_budget)
+        other_amounts = _limit_rewards(full_amounts, other_credits, budget - suspect_budget)
+        amounts = list(map(operator.add, suspect_amounts, other_amounts))
+    deferred = [
+        amount if item.deferral_reason else 0 for amount, item in zip(amounts, updates, strict=True)
+    ]
+    return WorkerRewards(
+        pending=list(map(operator.sub, amounts, deferred)),
+        deferred=deferred,
+        shortfalls=list(map(operator.sub, full_amounts, amounts)),
+        credible_amount=min(reward, other_amount) if any(other_credits) else None,
+        max_validator_amount=max_validator_amount,
+    )
 
 
 def compute_validator_rewards(
-    opening: RoundOpening, rules: ScoringRules, pay_units: Sequence[int]
+    opening: RoundOpening,
+    rules: ScoringRules,
+    pay_units: Sequence[int],
+    max_amount: int | None = None,
 ) -> list[int]:
-    """Return the reward for each validator's `pay_units`.
+    """Return the reward for each validator's `pay_units`, of at most `max_amount` in all.
 
     A pay unit is one token of counted work, whether that accepts, rejects or audits an update.
     """
     parameters = opening.parameters
     reward = compute_reward_pools(parameters, parameters.round_reward)[1]
-    budget = compute_reward_pools(parameters, opening.reward_budget)[1]
     rewards = _pay_shares(pay_units, rules.full_reward_pay_units, reward)
-    return _limit_rewards(rewards, pay_units, budget)
+    return _limit_rewards(rewards, pay_units, reward if max_amount is None else max_amount)

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 import msgspec
 
 from hearthline.protocol.amounts import format_amount
+from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import RoundHeader
@@ -21,16 +22,17 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
     plateau_loss: int | None = None  # the loss at the last progress
     plateau_round_count: int = 0  # trained rounds since then; negative after `defer_plateau`
     reserved_amount: int = 0  # forfeits that may still be refunded
-    claimed_amount: int = 0  # deferred pay and its refunds, for which `total_budget` keeps room
-    # `round_reward` less the payout, over all rounds. Released pay can make it negative.
-    unspent_amount: int = 0
+    claimed_amount: int = 0  # deferred pay, for which `total_budget` keeps room
     # By key: pending amounts that the operator had paid out before a restore lost their audits.
     prepaid_amounts: dict[str, int] = {}
 
-    def add_round(self, parameters: Parameters, header: RoundHeader, claim_refund: int = 0) -> None:
-        """Account for the training in a final round, which refunds `claim_refund` to claims."""
-        payout = header.worker_reward + header.validator_reward + claim_refund
-        self.unspent_amount += parameters.round_reward - payout - header.released_amount
+    @property
+    def committed_amount(self) -> int:
+        """What is spent, or may still be released or refunded. Only a round's rewards raise it."""
+        return self.spent_amount + self.reserved_amount + self.claimed_amount
+
+    def add_round(self, parameters: Parameters, header: RoundHeader) -> None:
+        """Account for the training in a final round."""
         if header.evaluation_loss is not None:
             self.loss = header.evaluation_loss
         if not header.accepted_count:
@@ -63,30 +65,34 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
             if (amount := amount - transfer.vested - transfer.forfeited) > 0:
                 self.prepaid_amounts[transfer.key] = amount
 
-    def compute_unspent_budget(self, parameters: Parameters) -> int | None:
-        """Return what `total_budget` can still pay, or None if there is none."""
-        budget = parameters.total_budget
-        return max(0, budget - self.spent_amount) if budget else None
-
     def compute_uncommitted_budget(self, parameters: Parameters) -> int | None:
-        """Return the unspent budget without the room that it keeps for refunds and claims."""
-        if (amount := self.compute_unspent_budget(parameters)) is None:
-            return None
-        return max(0, amount - self.reserved_amount - self.claimed_amount)
+        """Return what `total_budget` leaves for further rounds, or None if there is none."""
+        budget = parameters.total_budget
+        return max(0, budget - self.committed_amount) if budget else None
 
     def compute_reward_budget(self, parameters: Parameters) -> int:
-        """Return the most that the next round may pay. Up to half goes to released pay."""
-        reward = parameters.round_reward
-        reward -= min(max(0, -self.unspent_amount), reward // 2)
-        max_amount = self.compute_uncommitted_budget(parameters)
+        """Return the most that the next round may pay, with its claims and their refunds."""
+        reward, max_amount = parameters.round_reward, self.compute_uncommitted_budget(parameters)
         return reward if max_amount is None else min(reward, max_amount)
+
+    def check_total_budget(self, previous: Parameters, parameters: Parameters) -> Refusal | None:
+        """Refuse a lower `total_budget` that deferred pay or refunds would exceed."""
+        budget, owed_amount = parameters.total_budget, self.committed_amount - self.spent_amount
+        is_lower = budget and (budget < previous.total_budget or not previous.total_budget)
+        if not (is_lower and owed_amount and budget < self.committed_amount):
+            return None
+        return Refusal(
+            ErrorCode.MALFORMED,
+            f"total_budget is {budget:,}, but {self.spent_amount:,} is spent and {owed_amount:,} "
+            f"is reserved for deferred pay and refunds; set at least {self.committed_amount}, "
+            "which stops training",
+        )
 
     def get_stop_reason(self, parameters: Parameters) -> str | None:
         """Return why the next round must not train, with the remedy, if it must not."""
         budget, loss = parameters.total_budget, self.loss
         expected_payout = max(1, min(self.last_payout, parameters.round_reward))
-        committed_amount = self.spent_amount + self.reserved_amount + self.claimed_amount
-        if budget and budget - committed_amount < expected_payout:
+        if budget and budget - self.committed_amount < expected_payout:
             reserves = {"refunds": self.reserved_amount, "deferred pay": self.claimed_amount}
             reserve = "".join(
                 f"{format_amount(amount, parameters.reward_unit)} is reserved for {name}, "

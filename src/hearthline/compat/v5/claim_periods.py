@@ -1,9 +1,4 @@
-"""Repricing: claims get the rate that their rounds would have had without the false updates.
-
-A claim is not spent, so a failed or expired one forfeits nothing that could be divided. A period
-therefore keeps each key's share of its rounds, and prices the remaining shares again once all of
-its claims have ended. That also returns the pending pay that `total_budget` withheld for them.
-"""
+"""Version 5's repricing: claims get the rate of their rounds without the false updates."""
 
 import itertools
 from collections.abc import Callable, Iterator, Sequence
@@ -15,7 +10,6 @@ from msgspec.structs import replace
 
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.slices import iterate_slices
 
 # Of a period's claims, this share may still await audits when it is refunded. Forfeits of up to
 # this share of its awards return to the budget, because a refund costs departed keys' audits.
@@ -37,11 +31,8 @@ class Share(msgspec.Struct, array_like=True, gc=False):
     full_amount: int  # at the undiluted rate
     amount: int
     shortfall: int  # the most that repricing can add
-    sample: AuditTarget | None  # in proportion to the shortfalls
+    sample: AuditTarget | None = None  # in proportion to the shortfalls; only a checkpoint has it
     vested_amount: int = 0  # of the key, by audits of these or later rounds
-
-
-_NO_SHARE = Share(0, 0, 0, None)
 
 
 class RoundShares(NamedTuple):
@@ -81,32 +72,16 @@ class ClaimPeriod(msgspec.Struct):
     is_restored: bool = False  # from a backup, so a lost round may have refunded it
     is_suspect: bool = False  # it refunds only that tier, and another period the others
 
-    def add_round_in_slices(
-        self, round_number: int, round_: RoundShares, draws: Sequence[int]
-    ) -> Iterator[None]:
-        """Add the shares of `round_`, given one secret draw for each.
-
-        A shallow copy of this period is unchanged.
-        """
+    def add_round(self, round_number: int, round_: RoundShares) -> None:
+        """Add the shares of `round_`."""
         self.last_round = round_number
         self.budget += round_.budget
-        self.shares = shares = [dict(item) for item in self.shares]
-        self.full_amounts = full_amounts = self.full_amounts[:]
-        for part in iterate_slices(zip(round_.shares, draws, strict=True)):
-            yield
-            for (tier, key, new), draw in part:
-                full_amounts[tier] += new.full_amount
-                old = shares[tier].get(key, _NO_SHARE)
-                shortfall = old.shortfall + new.shortfall
-                shares[tier][key] = Share(
-                    old.full_amount + new.full_amount,
-                    old.amount + new.amount,
-                    shortfall,
-                    new.sample
-                    if new.shortfall and draw % shortfall < new.shortfall
-                    else old.sample,
-                    old.vested_amount,
-                )
+        for tier, key, new in round_.shares:
+            self.full_amounts[tier] += new.full_amount
+            share = self.shares[tier].setdefault(key, Share(0, 0, 0))
+            share.full_amount += new.full_amount
+            share.amount += new.amount
+            share.shortfall += new.shortfall
 
     def add_vesting(self, key: PublicKey, amount: int, audited_round: int) -> None:
         """Count `amount` toward the shares of `key`, unless an earlier update has earned it."""
@@ -167,17 +142,16 @@ class ClaimPeriod(msgspec.Struct):
                 if (amount := total * share.shortfall // shortfall) > 0:
                     yield tier, key, amount
 
-    def issue_refunds(self, round_number: int, max_amount: int) -> list[tuple[AuditTarget, int]]:
-        """Apply the refunds, scaled to at most `max_amount`, and return them with their samples."""
-        refunds, samples = list(self.iterate_refunds()), []
+    def issue_refunds(self, round_number: int, max_amount: int) -> list[tuple[PublicKey, int]]:
+        """Apply and return the refunds, scaled to at most `max_amount`."""
+        refunds, amounts = list(self.iterate_refunds()), []
         total = sum(amount for _, _, amount in refunds)
         for tier, key, due_amount in refunds:
             if amount := due_amount * min(total, max_amount) // total:
                 share = self.shares[tier][key]
                 share.amount += amount
                 share.shortfall -= amount
-                assert share.sample is not None
-                samples.append((share.sample, amount))
+                amounts.append((key, amount))
         self.award_count, self.refund_round = 0, round_number
         self.removed_amounts = [0] * len(Tier)
-        return samples
+        return amounts
