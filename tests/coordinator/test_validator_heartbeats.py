@@ -94,6 +94,18 @@ async def test_loss_needs_a_majority_for_the_latest_model(cluster):
     assert (evaluation.round_number, evaluation.loss) == (header.round_number, loss)
 
 
+async def test_agreed_loss_of_the_latest_model_reaches_target_loss(cluster):
+    header = await cluster.run_round(10)
+    await cluster.change_parameters(target_loss=1e-6)
+    assert (await cluster.client.get_status()).stop_reason is None
+    for key in cluster.validator_keys:
+        await send_heartbeat(cluster, key, loss=ModelLoss(header.model.digest, 1))
+    async with asyncio.timeout(120):
+        while (reason := (await cluster.client.get_status()).stop_reason) is None:
+            await asyncio.sleep(0.1)
+    assert "below target_loss" in reason
+
+
 @pytest.mark.parametrize(
     ("losses", "expected"),
     [([], None), ([0] * 7, None), ([0] * 7 + [100] * 2, None), ([0] * 7 + [100] * 8, 100)],

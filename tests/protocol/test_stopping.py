@@ -4,7 +4,7 @@ import pytest
 from msgspec.structs import replace
 
 from devtools.simulation import world
-from hearthline.protocol.entries import SetParameters, SetPaused
+from hearthline.protocol.entries import EvaluationEntry, SetParameters, SetPaused
 from tests.support.simulation import apply_entry, create_pool
 
 WORKERS = world.build_keys("worker", 20)
@@ -16,6 +16,8 @@ def run_until_idle(pool):
         pool.start_round(WORKERS)
         headers.append(pool.run_until_final().header)
         assert len(headers) < 40
+        if pool.machine.pool.awaits_evaluation:  # as after a timeout
+            pool.machine.pool.progress.add_evaluation(headers[-1].model.digest, None)
     return headers
 
 
@@ -34,6 +36,18 @@ def test_limit_stops_training_and_audits_continue_until_all_pay_has_vested(limit
     parameters = replace(pool.machine.pool.parameters, **dict.fromkeys(limit, 0))
     apply_entry(pool.machine, SetParameters(parameters))
     assert pool.machine.get_opening().capacity and not pool.machine.get_status().stop_reason
+
+
+@pytest.mark.parametrize(("loss", "is_training"), [(10**6, False), (10**8, True), (None, True)])
+def test_no_round_trains_before_the_latest_model_is_compared_with_target_loss(loss, is_training):
+    pool = create_pool(7, target_loss=0.01)
+    pool.start_round(WORKERS)
+    header, machine = pool.run_until_final().header, pool.machine
+    assert header.evaluation_loss > 10**7
+    apply_entry(machine, EvaluationEntry(pool.genesis.initial_model.digest, loss))
+    assert "target_loss" in machine.get_status().waiting_for and not machine.get_opening()
+    apply_entry(machine, EvaluationEntry(header.model.digest, loss))
+    assert bool(machine.get_opening().capacity) == is_training
 
 
 def test_resume_continues_after_a_plateau():

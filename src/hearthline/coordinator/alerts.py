@@ -26,6 +26,7 @@ from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.machine import StateMachine
+from hearthline.protocol.pool_state import EVALUATION_BLOCKER
 from hearthline.protocol.records import Phase, RoundHeader, Status
 from hearthline.protocol.rounds.slow_links import WORKER_REPORT_LIFETIME_S
 from hearthline.protocol.scoring.explanations import describe_absent_workers, describe_fallback
@@ -187,7 +188,7 @@ def list_errors(
         yield text
     if (
         status.phase is Phase.FINAL
-        and status.waiting_for
+        and status.waiting_for not in (None, EVALUATION_BLOCKER)
         and not (status.is_paused or status.stop_reason or machine.pool.awaits_validators)
     ):
         yield f"No round can open. The pool is waiting for {status.waiting_for}."

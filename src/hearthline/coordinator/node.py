@@ -40,7 +40,11 @@ from hearthline.coordinator.endpoints import Endpoint
 from hearthline.coordinator.monitoring import CoordinatorCollector, get_health
 from hearthline.coordinator.openapi import build_openapi
 from hearthline.coordinator.peers import Peers
-from hearthline.coordinator.presence import end_validator_wait, log_offline_validators
+from hearthline.coordinator.presence import (
+    end_validator_wait,
+    log_evaluations,
+    log_offline_validators,
+)
 from hearthline.coordinator.replica import OutdatedRoundError, Replica
 from hearthline.coordinator.replication.factory import open_log
 from hearthline.coordinator.replication.log import Log
@@ -174,6 +178,7 @@ async def run_background_tasks(
         tasks.create_task(log_task_timings(coordinator))
         tasks.create_task(probe_silent_nodes(coordinator))
         tasks.create_task(log_offline_validators(coordinator))
+        tasks.create_task(log_evaluations(coordinator))
         tasks.create_task(_register_storage_nodes(coordinator))
         tasks.create_task(end_validator_wait(coordinator))
 

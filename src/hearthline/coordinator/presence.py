@@ -1,16 +1,20 @@
-"""Logs which validators a round waits for: starting and slow ones, but no stopped ones."""
+"""Logs which validators a round waits for, and the loss that they report between rounds."""
 
 import asyncio
 import time
 from collections.abc import Container
 from contextlib import suppress
 
+import msgspec
+
+from hearthline.client.wire import Evaluation
 from hearthline.coordinator.components import Coordinator
-from hearthline.coordinator.timing import VALIDATOR_LAUNCH_TIMEOUT_S
-from hearthline.coordinator.validator_api import fetch_validator_states
+from hearthline.coordinator.timing import EVALUATION_TIMEOUT_S, VALIDATOR_LAUNCH_TIMEOUT_S
+from hearthline.coordinator.validator_api import fetch_evaluation, fetch_validator_states
 from hearthline.protocol.committees.registry import TaskRegistry
-from hearthline.protocol.entries import AwaitValidators, ValidatorsOffline
+from hearthline.protocol.entries import AwaitValidators, EvaluationEntry, ValidatorsOffline
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.pool_state import EVALUATION_BLOCKER
 from hearthline.timing import CHECK_INTERVAL_S
 
 
@@ -40,6 +44,26 @@ async def log_offline_validators(coordinator: Coordinator) -> None:
         if set(offline) != registry.offline:
             entry = ValidatorsOffline(registry.opening.round_number, tuple(offline))
             with suppress(HearthlineError):
+                await coordinator.writer.propose_entries([entry])
+
+
+async def log_evaluations(coordinator: Coordinator) -> None:
+    """As the writer, log the loss of each model that `target_loss` waits for, until cancelled."""
+    replica, start_s = coordinator.replica, time.monotonic()
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        machine = replica.machine
+        is_idle = machine.get_opening() is None and not replica.has_unconfirmed_round
+        if not (replica.writer == coordinator.name and is_idle and machine.pool.awaits_evaluation):
+            start_s = time.monotonic()
+            continue
+        if machine.pool.get_opening_blocker() != EVALUATION_BLOCKER:  # no round is delayed yet
+            start_s = time.monotonic()
+        timeout_s = EVALUATION_TIMEOUT_S + 2 * machine.parameters.evaluation_time_ms / 1000
+        with suppress(HearthlineError):
+            evaluation = msgspec.json.decode(await fetch_evaluation(coordinator), type=Evaluation)
+            if evaluation.loss is not None or time.monotonic() > start_s + timeout_s:
+                entry = EvaluationEntry(evaluation.model_digest, evaluation.loss)
                 await coordinator.writer.propose_entries([entry])
 
 

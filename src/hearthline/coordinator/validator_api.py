@@ -69,7 +69,13 @@ async def get_evaluation(coordinator: Coordinator) -> msgspec.Raw:
     while replica.has_unconfirmed_round:
         coordinator.reader.require_available()
         await replica.waiters.wait_for_topic("applied")
-    pool, spec = replica.machine.pool, replica.machine.list_jobs()[-1].model
+    return await fetch_evaluation(coordinator)
+
+
+async def fetch_evaluation(coordinator: Coordinator) -> msgspec.Raw:
+    """Return the encoded `Evaluation` of the replica's latest model."""
+    machine = coordinator.replica.machine
+    pool, spec = machine.pool, machine.list_jobs()[-1].model
     number, digest = pool.final_round_number, pool.model.digest
 
     async def encode_evaluation() -> msgspec.Raw:

@@ -6,7 +6,7 @@ from typing import Annotated, Literal
 import msgspec
 
 from hearthline.protocol.committees.entries import MeanEntry, ReportEntry, SchedulerEntry, SumEntry
-from hearthline.protocol.crypto import Count, PublicKey, Signed
+from hearthline.protocol.crypto import Count, Digest, PublicKey, Signed
 from hearthline.protocol.genesis import (
     BlobRef,
     Configuration,
@@ -114,6 +114,13 @@ class ValidatorsOffline(LogEntry, frozen=True):
 
     round_number: Count
     validators: tuple[Count, ...]
+
+
+class EvaluationEntry(LogEntry, frozen=True):
+    """The loss of the latest model on which its evaluators agree, or None after a timeout."""
+
+    model_digest: Digest
+    loss: int | None
 
 
 class AwaitValidators(LogEntry, frozen=True):
@@ -333,7 +340,7 @@ OperatorEntry = (
     | SkipRounds
 )
 ClientEntry = ReservationEntry | CommitEntry | ReportEntry | PayoutAddressEntry | LeaveEntry
-LivenessEntry = StorageStopped | ValidatorsOffline | AwaitValidators
+LivenessEntry = StorageStopped | ValidatorsOffline | AwaitValidators | EvaluationEntry
 MembershipEntry = SetCoordinators | SetJoinGrant | RedeemJoinGrant
 Entry = (
     ClientEntry | StorageEntry | SchedulerEntry | OperatorEntry | LivenessEntry | MembershipEntry

@@ -381,6 +381,9 @@ class StateMachine:
             case entries.ValidatorsOffline():
                 if round_ is not None and round_.number == entry.round_number:
                     round_.committees.registry.set_offline_validators(entry.validators)
+            case entries.EvaluationEntry():
+                if entry.model_digest == self.pool.model.digest:
+                    self.pool.progress.add_evaluation(entry.model_digest, entry.loss)
             case entries.AwaitValidators():
                 if not (entry.is_waiting and self.pool.storage_nodes):
                     self.pool.awaits_validators = entry.is_waiting

@@ -32,6 +32,8 @@ from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
 from hearthline.protocol.training.stopping import TrainingProgress
 from hearthline.protocol.version import PROTOCOL_VERSION
 
+EVALUATION_BLOCKER = "validators to compare the latest model with target_loss"
+
 
 class PoolState(msgspec.Struct, kw_only=True):
     """The content of a checkpoint."""
@@ -96,6 +98,12 @@ class PoolState(msgspec.Struct, kw_only=True):
     def remaining_round_count(self) -> int:
         """The number of rounds that the unused held-out batches can serve."""
         return self.batch_usage.count_usable_batches(self.data) // self.batches_per_round
+
+    @property
+    def awaits_evaluation(self) -> bool:
+        """Whether `target_loss` needs the loss of the latest model."""
+        is_new = self.progress.evaluated_digest != self.model.digest
+        return bool(is_new and self.parameters.target_loss and self.progress.trained_round_count)
 
     @property
     def has_unsettled_pay(self) -> bool:
@@ -211,7 +219,7 @@ class PoolState(msgspec.Struct, kw_only=True):
             return f"{quorum_size} validators (quorum_size); run `hearthline pool confirm-stakes`"
         if count < quorum_size:
             return f"{quorum_size} validators (quorum_size) with active stake; the pool has {count}"
-        return None
+        return EVALUATION_BLOCKER if self.awaits_evaluation else None
 
     def retire_validator(self, key: PublicKey) -> Refusal | None:
         """Stop drawing `key` and start the delay after which its stake is free."""

@@ -68,7 +68,7 @@ def build_status_key(
     versions = (pool.storage_version, pool.membership.coordinators_version)
     key = (pool.is_paused, pool.awaits_job, pool.job_number, *versions, *storage_key)
     if round_ is None:
-        return (*key, pool.protocol_version, pool.lost_rounds)
+        return (*key, pool.protocol_version, pool.awaits_evaluation, pool.lost_rounds)
     progress = (round_.next_deadline_ms, round_.phase, round_.committees.mean, round_.recipe)
     allowances = (pool.get_congested_storage_nodes(), round_.windows.upload_grace_ms)
     return (*key, round_.number, round_.committees.gradient, *progress, *allowances)

@@ -16,7 +16,7 @@ from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.genesis import Genesis
 from hearthline.protocol.machine import VERSIONS_PER_ROUND
 from hearthline.protocol.operator_entries import process_operator_entry, start_job
-from hearthline.protocol.pool_state import PoolState
+from hearthline.protocol.pool_state import EVALUATION_BLOCKER, PoolState
 from hearthline.protocol.version import PROTOCOL_VERSION
 
 _RESET_FIELDS = {"format_version", "storage_health", "slow_links"}
@@ -67,7 +67,11 @@ def apply_batch(
         if entry["type"] in _ENTRY_TAGS and _apply_entry(pool, genesis, _decode_entry(entry))
     ]
     may_open = max_round_number is None or pool.next_round_number <= max_round_number
-    is_due = may_open and not has_open_round(pool) and pool.get_opening_blocker() is None
+    is_due = (
+        may_open
+        and not has_open_round(pool)
+        and pool.get_opening_blocker() in (None, EVALUATION_BLOCKER)
+    )
     pool.protocol_version = _swap_versions(pool.protocol_version)
     drawn_keys = _open_round(pool) if is_due else ()
     reset_status_version(pool)

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 import msgspec
 
 from hearthline.protocol.amounts import format_amount
+from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.parameters import Parameters
@@ -19,6 +20,7 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
     last_payout: int = 0  # of the last round with a `WorkerRewards.credible_amount`
     trained_round_count: int = 0  # rounds that accepted an update
     loss: int | None = None  # the latest evaluation loss
+    evaluated_digest: Digest | None = None  # of the last model that `target_loss` has waited for
     plateau_loss: int | None = None  # the loss at the last progress
     plateau_round_count: int = 0  # trained rounds since then; negative after `defer_plateau`
     reserved_amount: int = 0  # forfeits that may still be refunded
@@ -48,6 +50,11 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
             self.plateau_loss, self.plateau_round_count = header.evaluation_loss, 0
         else:
             self.plateau_round_count += 1
+
+    def add_evaluation(self, model_digest: Digest, loss: int | None) -> None:
+        """Record the latest model's loss. A header has only that of its round's starting model."""
+        self.evaluated_digest = model_digest
+        self.loss = self.loss if loss is None else loss
 
     def defer_plateau(self, parameters: Parameters) -> None:
         """Measure progress from the loss after `plateau_rounds` further rounds.
