@@ -98,8 +98,7 @@ class LogArchiver(ArchiveGates):
 
     def create_writer(self) -> ArchiveWriter | None:
         """Return a client of the archive, if the pool has one."""
-        has_archive = self.is_enabled and self._replica.machine.pool.storage_nodes
-        return self._uploader.create_writer() if has_archive else None
+        return self._uploader.create_writer() if self.is_enabled else None
 
     async def wait_for_state(self) -> None:
         """Wait until the archive has the effects of all applied records, or raise `unavailable`."""

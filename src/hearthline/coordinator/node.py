@@ -163,11 +163,7 @@ async def run_background_tasks(
         tasks.create_task(coordinator.archiver.run_checkpoints())
         tasks.create_task(coordinator.archiver.run_repairs())
         tasks.create_task(run_trimming(coordinator.name, log, replica, peers))
-        tasks.create_task(
-            coordinator.held_out.run_repairs(
-                lambda: replica.machine.pool.list_all_segments(), coordinator.archiver.create_writer
-            )
-        )
+        tasks.create_task(_repair_held_out_files(coordinator))
         tasks.create_task(collector.follow_rounds())
         tasks.create_task(peers.run_streams())
         tasks.create_task(membership_api.follow_coordinator_list(coordinator))
@@ -181,6 +177,16 @@ async def run_background_tasks(
         tasks.create_task(log_evaluations(coordinator))
         tasks.create_task(_register_storage_nodes(coordinator))
         tasks.create_task(end_validator_wait(coordinator))
+
+
+async def _repair_held_out_files(coordinator: Coordinator) -> None:
+    """Start once the replica knows the storage nodes, which hold the archive's copies."""
+    replica, create_writer = coordinator.replica, coordinator.archiver.create_writer
+    while not replica.machine.pool.storage_nodes:
+        await asyncio.sleep(MIN_RETRY_DELAY_S)
+    await coordinator.held_out.run_repairs(
+        lambda: replica.machine.pool.list_all_segments(), create_writer
+    )
 
 
 async def _register_storage_nodes(coordinator: Coordinator) -> None:
