@@ -76,26 +76,30 @@ class HeartbeatPlanner:
         # Of complete reveals, by round and key, until they are logged or refused.
         self.reveal_arrivals_ms: dict[UploadKey, int] = {}
         self.commit_arrivals_ms: dict[Hashable, int] = {}  # likewise, by request
-        # The latest pool time at which a worker reached this node or a peer without the log.
-        self.worker_contact_ms = 0
-        self.interrupted_ms = 0  # when it was last interrupted, or had lost its uploads
         self.allowances = UploadAllowances()
         self._name = name
         self._stored_round_number = stored_round_number
         self._tick: Tick | None = None
         self._busy_ms = 0.0
-        self._now = self._contact = self._answer = _Moment(math.inf, 0)
         self._has_contact = self._has_answer = self._needs_log = False
         self._operations: dict[Hashable, _Moment] = {}
+        self._loss_count, self._acknowledged_loss_count = 1, 0  # a restart loses uploads
+        self._next_listing_ms = -math.inf  # of more than MAX_REPEATED_KEYS
+        self.reset_pool_times()
+
+    def reset_pool_times(self) -> None:
+        """Forget every pool time. A restore sets that clock back."""
+        # The latest pool time at which a worker reached this node or a peer without the log.
+        self.worker_contact_ms = 0
+        self.interrupted_ms = 0  # when it was last interrupted, or had lost its uploads
+        self._now = self._contact = self._answer = _Moment(math.inf, 0)
         self._acknowledgement: _Acknowledgement | None = None
         self._interruptions: list[Interval] = []  # that no acknowledged heartbeat has reported
         self._reachable_ms = 0  # the latest `worker_contact_ms` that a peer's answer followed
         self._silences: list[Interval] = []  # long times without the log and workers, before that
         self._early_cut: Interval | None = None
-        self._loss_count, self._acknowledged_loss_count = 1, 0  # a restart loses uploads
         self._sent_ms = -math.inf
         self._sent_closing: Hashable = None
-        self._next_listing_ms = -math.inf  # of more than MAX_REPEATED_KEYS
 
     @property
     def needs_peer_answer(self) -> bool:

@@ -7,6 +7,7 @@ import math
 import time
 from collections.abc import Iterator
 
+from hearthline.client.coordinator import is_stale_request
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
@@ -31,6 +32,7 @@ class HeartbeatLogger:
         self.is_congested = False  # they do so although few valid bytes arrive
         self._context = context
         self._logged_s = -math.inf
+        self._log_id: int | None = None  # of the log whose times the planner has
 
     @property
     def is_connected(self) -> bool:
@@ -79,7 +81,7 @@ class HeartbeatLogger:
         while True:
             tick = self._read_tick()
             if heartbeat := self.planner.process_tick(tick):
-                self._context.start_task(self._send_heartbeat(heartbeat))
+                self._context.start_task(self._send_heartbeat(heartbeat, self._log_id))
             delay_ms, remaining_ms = TICK_INTERVAL_MS, tick.deadline_ms + 1 - tick.pool_ms
             if tick.phase in (Phase.COMMIT, Phase.REVEAL) and remaining_ms > -self._log_timeout_ms:
                 delay_ms = min(delay_ms, remaining_ms)
@@ -108,16 +110,23 @@ class HeartbeatLogger:
             is_log_behind=context.coordinator.reveal_wait_s > LOG_TIMEOUT_S,
         )
 
-    async def _send_heartbeat(self, heartbeat: Heartbeat) -> None:
+    async def _send_heartbeat(self, heartbeat: Heartbeat, log_id: int | None) -> None:
+        coordinator = self._context.coordinator
         try:
             async with asyncio.timeout(self._log_timeout_ms / 1000):
-                outcome = await self._context.append_entry(heartbeat.entry)
+                (outcome,) = await coordinator.append_entries([heartbeat.entry], log_id)
             outcome.raise_refusal()
         except TimeoutError:
             return
         except RefusedError as error:
-            _logger.error("a heartbeat was refused: %s", error.refusal.message)
+            if not is_stale_request(error):
+                _logger.error("a heartbeat was refused: %s", error.refusal.message)
+            elif log_id == self._log_id:
+                _logger.info("the pool was restored, so its time starts again")
+                self._log_id = None
+                self.planner.reset_pool_times()
             return
         assert outcome.log_time_ms is not None
         self._logged_s = time.monotonic()
+        self._log_id = outcome.log_id if self._log_id is None else self._log_id
         self.planner.process_acknowledgement(heartbeat, *outcome.log_time_ms)
