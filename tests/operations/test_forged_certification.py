@@ -245,6 +245,7 @@ def test_vote_needs_its_audit(history):
         (LAST_FAILED, {"body.opening.fallback_round_count": 2}, "fallback_round_count is 2"),
         (RECOVERED, {"body.opening.fallback_reason": FallbackReason.FAILED_AUDIT}, "the opening's"),
         (RESTORED, {"body.opening.fallback_round_count": 0}, "follows a restore"),
+        (RESTORED, {"body.opening.model.digest": "a" * 64}, "the opening's model"),
         (CLEARED, {"body.opening.excluded_auditors": (5,)}, "excluded_auditors is (5,)"),
         (REFUTED, {"body.opening.excluded_auditors": ()}, "excluded_auditors is ()"),
         (FIRST, {"body.vetted_keys": lambda keys: keys[:-1]}, "is eligible, expected unvetted"),

@@ -1,6 +1,7 @@
 """A backup's models and parameters are in effect after its restore, on servers that lack them."""
 
 import shutil
+from pathlib import Path
 
 from hearthline.local.pool import LocalPool
 from hearthline.pool.directory import PoolDirectory
@@ -22,11 +23,44 @@ def is_stored(pool, blob):
         return False
 
 
+def start_clients(nodes):
+    nodes.start_validator("validator-0")
+    for name in nodes.pool.list_node_names("reference"):
+        nodes.start_worker(name)
+
+
+def test_ledger_outlasts_the_latest_model(nodes, tmp_path):
+    pool = nodes.pool
+    start_clients(nodes)
+    saved = run_training_round(pool).header
+    invoke_json("pool", "backup", pool.path, tmp_path / "backup")
+    lost = run_training_round(pool).header
+    balances = invoke_json("balances", nodes.urls[0])
+    call_pool(pool, lambda connection: connection.wait_for_archive())
+    nodes.close()
+    archive_path = Path("nodes/storage-0/log-archive")  # stands for a bucket
+    shutil.copytree(pool.path / archive_path, tmp_path / "new" / archive_path)
+    shutil.rmtree(pool.path)
+    options = ("--keep-held-out", f"--last-opened-round={lost.round_number}")
+    result = invoke_json("pool", "restore", tmp_path / "new", tmp_path / "backup", *options)
+    assert result["final_round_number"] == lost.round_number
+    assert f"continues from that of round {saved.round_number}" in result["notes"][0]
+    with LocalPool(pool := PoolDirectory(tmp_path / "new")) as new_nodes:
+        new_nodes.start_all()
+        wait_for_storage(pool)
+        assert invoke_json("balances", nodes.urls[0]) == balances
+        last_round = run_training_round(pool).header.round_number
+        results = invoke_json("verify", nodes.urls[0], f"--first-round={lost.round_number + 1}")
+        first = results[0]
+        opening = call_pool(pool, lambda item: item.coordinator.get_opening(first["round_number"]))
+    assert (opening.model, opening.velocity) == (saved.model, saved.velocity)
+    assert any("a restore lost the model" in check for check in first["skipped_checks"])
+    assert results[-1]["round_number"] == last_round and results[-1]["is_model_checked"]
+
+
 def test_restored_files_reach_a_storage_node_in_another_directory(nodes, tmp_path):
     pool, server_path = nodes.pool, tmp_path / "server"
-    nodes.start_validator("validator-0")
-    for name in pool.list_node_names("reference"):
-        nodes.start_worker(name)
+    start_clients(nodes)
     header = run_training_round(pool).header
     (pool.get_node_directory("validator-0") / "key").unlink()
     invoke_json("pool", "backup", pool.path, tmp_path / "backup")
@@ -47,4 +81,8 @@ def test_restored_files_reach_a_storage_node_in_another_directory(nodes, tmp_pat
         invoke_json("pool", "resume", pool.path)
         assert all(is_stored(pool, blob) for blob in [*blobs, *pool.first_job.model_blobs])
         assert not is_stored(pool, private_blob)
+        verdicts = invoke_json("verify", nodes.urls[0], "--first-round=1")
+        (verdict,) = (item for item in verdicts if item["round_number"] == header.round_number)
+        assert not verdict["is_model_checked"]
+        assert any("a later restore has lost" in check for check in verdict["skipped_checks"])
         assert "Nothing is lost" in invoke_command("pool", "rebuild", pool.path).stdout

@@ -104,6 +104,7 @@ async def get_pool(coordinator: Coordinator, parameters: _PoolQuery) -> dict[str
         storage_nodes=state.storage_nodes,
         self_test=state.self_test,
         replay_test=state.replay_test,
+        storage_loss_round=state.storage_loss_round,
     )
     return msgspec.structs.asdict(info) | {"genesis": Raw(pool.genesis_json)}
 

@@ -32,7 +32,7 @@ from hearthline.pool.settlement_files import check_settlement_files, read_settle
 from hearthline.protocol.batch_usage import BatchUsage
 from hearthline.protocol.crypto import Digest, PublicKey
 from hearthline.protocol.entries import Batch, SetPaused, SetStorageNodes, SkipRounds, WithdrawData
-from hearthline.protocol.genesis import DataSegment, StorageNode
+from hearthline.protocol.genesis import BlobRef, DataSegment, StorageNode
 from hearthline.protocol.machine import VERSIONS_PER_ROUND
 from hearthline.protocol.operator_entries import process_operator_entry
 from hearthline.protocol.pool_state import PoolState
@@ -68,6 +68,8 @@ class LostHistory(NamedTuple):
     withdrawn_roots: Collection[Digest] = ()
     operator_keys: Collection[PublicKey] = ()
     operator_record: OperatorRecord = OperatorRecord()
+    may_lack_blobs: bool = False  # the storage nodes' disks may be lost
+    outputs: tuple[BlobRef, BlobRef | None] | None = None  # replace a lost model and velocity
 
 
 async def copy_database(pool: PoolDirectory, peers: Peers, name: str, path: Path) -> PoolState:
@@ -121,9 +123,12 @@ def rebase_database(pool: PoolDirectory, path: Path, history: LostHistory) -> Po
         # Without a skipped round, running clients would ignore versions that the lost log reached.
         state.status_version += (-state.status_version - 1) % VERSIONS_PER_ROUND // 2
         state.batch_usage = usage
+        state.model, state.velocity = history.outputs or (state.model, state.velocity)
         drawn_keys += tuple(history.operator_record.restore_stakes(state))
         state.membership.grants = {}  # a lost entry may have redeemed or revoked one
         _replace_storage_nodes(state, pool.config.storage_nodes, history.keeps_credentials)
+        if history.may_lack_blobs:
+            state.storage_loss_round = state.final_round_number
         state.is_paused = was_paused or not history.keeps_credentials
         reward = state.parameters.round_reward
         state.restored_round_reward = max(state.restored_round_reward, reward)

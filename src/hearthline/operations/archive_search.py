@@ -94,6 +94,11 @@ class ArchiveSearch:
         """The bucket that a running storage node uses."""
         return next(filter(None, (copy.listing.object_store for copy in self._copies)), None)
 
+    def has_state_on_node(self) -> bool:
+        """Return whether a storage node's disk has a state, rather than only the bucket."""
+        listings = (copy.listing for copy in self._copies)
+        return any(item.node_name and STATE_SLOT in item.versions for item in listings)
+
     def list_versions(self) -> dict[str, str]:
         """Return the highest version of each slot."""
         items = (item for copy in self._copies for item in copy.listing.versions.items())

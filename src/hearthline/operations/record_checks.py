@@ -30,6 +30,7 @@ from hearthline.protocol.records import (
     ExtensionCause,
     Phase,
     RoundBody,
+    RoundHeader,
     RoundRecord,
     UpdateResult,
     compute_body_digest,
@@ -97,9 +98,17 @@ class LedgerHistory:
 
 
 def find_stored_problems(
-    genesis_json: bytes, stored: StoredRecord, previous: StoredRecord | None, job: Job | None = None
+    genesis_json: bytes,
+    stored: StoredRecord,
+    previous: StoredRecord | None,
+    job: Job | None = None,
+    resumed: RoundHeader | None = None,
 ) -> Iterator[str]:
-    """Check a record under the rules of its own version. Its `job` is job 1 by default."""
+    """Check a record under the rules of its own version. Its `job` is job 1 by default.
+
+    `resumed` is the earlier round whose model the record starts from, if a restore has lost the
+    model of `previous`.
+    """
     genesis, pool_id = decode_genesis(genesis_json), compute_pool_id(genesis_json)
     record, header, body = stored.view, stored.view.header, stored.view.body
     yield from compare_values("body_digest", header.body_digest, stored.body_digest)
@@ -127,7 +136,8 @@ def find_stored_problems(
         inherited = _compute_inheritance(genesis_json, previous)
     else:
         inherited = {"reference": job.reference, "schedule": ScheduleState()}
-    yield from _check_inheritance(job, record, previous.view if previous else None, inherited)
+    previous_record = previous.view if previous else None
+    yield from _check_inheritance(job, record, previous_record, inherited, resumed)
     yield from _check_opening(job.model, record)
     yield from _check_slots(job.model, body)
     yield from _check_deadlines(record, previous.view if previous else None)
@@ -159,11 +169,18 @@ def _compute_inheritance(genesis_json: bytes, previous: StoredRecord | None) -> 
     }
 
 
+def follows_restore(header: RoundHeader, previous: RoundHeader | None) -> bool:
+    """Return whether a restore precedes `header`, and may have replaced lost outputs."""
+    is_skipped = previous is not None and header.round_number > previous.round_number + 1
+    return is_skipped and header.protocol_version > v5.VERSION
+
+
 def _check_inheritance(
     job: Job,
     record: RoundRecord,
     previous: RoundRecord | None,
     inherited: dict[str, object],
+    resumed: RoundHeader | None,
 ) -> Iterator[str]:
     """Check what the opening takes from the round before, or from the start of its job."""
     header, opening = record.header, record.body.opening
@@ -175,14 +192,19 @@ def _check_inheritance(
         previous = None
     if previous and previous.body.opening.job_digest != job.digest:
         yield f"its job is neither that of round {previous.header.round_number} nor a later one"
-    model = previous.header.model if previous else job.initial_model
+    source = previous.header if previous else None
+    is_restored = follows_restore(header, source)
+    if is_restored and source and source.model.digest != opening.model.digest:
+        source = resumed
+    model = source.model if source else job.initial_model
+    has_velocity = opening.procedure.momentum and (opening.velocity or not is_restored)
     expected: dict[str, object] = {
         "protocol_version": header.protocol_version,
         "job_number": header.job_number,
         "job_digest": job.digest,
         "round_number": header.round_number,
         "previous_digest": header.previous_digest,
-        "velocity": previous.header.velocity if previous and opening.procedure.momentum else None,
+        "velocity": source.velocity if source and has_velocity else None,
     }
     yield from compare_values("the opening's model", opening.model.digest, model.digest)
     for name, value in (expected | inherited).items():

@@ -34,6 +34,7 @@ from hearthline.operations.restore_files import (
     restore_private_files,
     write_settlement_files,
 )
+from hearthline.operations.restore_models import RoundOutputs, find_available_outputs
 from hearthline.operations.restore_source import (
     RestoreOptions,
     bound_lost_history,
@@ -139,6 +140,10 @@ async def _attempt_restore(pool_path: Path, options: RestoreOptions) -> RestoreR
                 write_config(path / layout.CONFIG_FILE, config)
             inputs = PoolDirectory(path, secret_path=secret_path)
             state = _rebase_inputs(inputs, pool_path, history, backup_path)
+            notes: list[str] = []
+            if history.may_lack_blobs:
+                outputs = await find_available_outputs(search, session, inputs, state, pool_path)
+                state, notes = _replace_lost_outputs(inputs, state, outputs)
             blobs = _list_public_blobs(inputs, state, pool_path)
             await download_public_files(search, session, blobs, pool_path / layout.PUBLIC_DIRECTORY)
             if archived and history.is_complete:
@@ -149,9 +154,7 @@ async def _attempt_restore(pool_path: Path, options: RestoreOptions) -> RestoreR
                 )
             write_settlement_files(inputs, len(state.settled_rounds), pool_path)
             assignments = _install_state(inputs, state, pool_path, history, backup_path)
-    notes = _list_notes(inputs, pool_path, assignments, search.object_store)
-    if uses_backup and not (pool_path / layout.PUBLIC_DIRECTORY / state.model.digest).exists():
-        notes.append(f"the backup lacks the latest model, {state.model.digest}; see `pool rebuild`")
+    notes += _list_notes(inputs, pool_path, assignments, search.object_store)
     unproven_state = describe_state(archived) if archived and history.is_unproven else None
     result = _build_result(inputs, state, pool_path, history)
     return msgspec.structs.replace(result, unproven_state=unproven_state, notes=notes)
@@ -219,6 +222,32 @@ def _rebase_inputs(
             operator_keys=[get_public_key(load_key(path)) for path in key_paths],
         )
     return rebase_database(inputs, inputs.path / DATABASE_FILE_NAME, history)
+
+
+def _replace_lost_outputs(
+    inputs: PoolDirectory, state: PoolState, outputs: RoundOutputs | None
+) -> tuple[PoolState, list[str]]:
+    """Let the staged `state` continue from `outputs`. Return the new state, and what is lost."""
+    number = state.final_round_number
+    if outputs is None:
+        return state, [f"no source has the model of round {number}, or an earlier one"]
+    if (outputs.model, outputs.velocity) == (state.model, state.velocity):
+        return state, []
+    note = f"no source has the velocity of round {number}, so the momentum starts again"
+    if outputs.model != state.model:
+        start = f"that of round {outputs.round_number}" if outputs.round_number else "the first"
+        note = (
+            f"no source has the model of round {number}, so training continues from {start}. The "
+            "ledger keeps the later rounds; pay that awaits their audits may need last_waived_round"
+        )
+    # `verify` accepts other outputs only after a skipped round number.
+    history = LostHistory(
+        max(state.next_round_number - 1, number + 1),
+        is_complete=True,
+        keeps_credentials=True,
+        outputs=(outputs.model, outputs.velocity),
+    )
+    return rebase_database(inputs, inputs.path / DATABASE_FILE_NAME, history), [note]
 
 
 def _list_public_blobs(inputs: PoolDirectory, state: PoolState, pool_path: Path) -> list[BlobRef]:

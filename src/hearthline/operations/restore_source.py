@@ -110,6 +110,7 @@ def bound_lost_history(
                 is_complete=True,
                 is_unproven=doubt is not None,
                 keeps_credentials=True,
+                may_lack_blobs=not search.has_state_on_node(),
                 open_round=archived.open_round,
             )
     if last_round is None:
@@ -126,6 +127,7 @@ def bound_lost_history(
         held_out_policy=policy,
         open_round=archived.open_round if archived else OpenRound(),
         operator_record=record,
+        may_lack_blobs=True,
     )
 
 

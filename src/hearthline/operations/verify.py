@@ -21,14 +21,19 @@ from hearthline.operations.recomputation import (
     get_outputs,
     recompute_outputs,
 )
-from hearthline.operations.record_checks import LedgerHistory, StoredRecord, find_stored_problems
+from hearthline.operations.record_checks import (
+    LedgerHistory,
+    StoredRecord,
+    find_stored_problems,
+    follows_restore,
+)
 from hearthline.pool.held_out import decode_held_out_batch
 from hearthline.protocol.committees.penalties import check_penalties
 from hearthline.protocol.committees.sample_checks import list_sample_targets, list_unsigned_facts
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.genesis import Job
-from hearthline.protocol.records import BatchId, PoolInfo, RoundBody, RoundRecord
+from hearthline.protocol.records import BatchId, PoolInfo, RoundBody, RoundHeader, RoundRecord
 
 MAX_PROBLEM_COUNT = 20  # per round
 
@@ -95,13 +100,17 @@ class RoundVerifier:
         job = await self._fetch_job(record.body)
         if previous and previous.view.header.job_number != job.number:
             self._last_indexes, self._unread_round = {}, 0
-        found = find_stored_problems(self._genesis_json, stored, previous, job)
+        resumed = await self._find_resumed_round(record, previous)
+        found = find_stored_problems(self._genesis_json, stored, previous, job, resumed)
         if self._ledger is not None:
             found = itertools.chain(found, self._ledger.add_round(stored))
         problems = await asyncio.to_thread(lambda: list(itertools.islice(found, MAX_PROBLEM_COUNT)))
         if header.round_number != round_number:
             problems.append(f"the coordinator returned the record of round {header.round_number}")
         is_model_checked, skipped_checks = False, self._list_skipped_checks(stored)
+        if previous and _has_other_start(record, previous.view.header):
+            number = previous.view.header.round_number
+            skipped_checks.append(f"that a restore lost the model or velocity of round {number}")
         try:
             await self._check_batches(record.body)
             await self._check_slashes(record.body)
@@ -111,9 +120,12 @@ class RoundVerifier:
                     skipped_checks.append(f"{count} audited updates that are no longer stored")
                 is_model_checked = True
         except MissingBlobError as error:
-            problems.append(
-                f"{error}; a round past retention_rounds can be checked with --records-only"
-            )
+            if round_number <= self._connection.info.storage_loss_round:
+                skipped_checks.append(f"the files that a later restore has lost: {error}")
+            else:
+                problems.append(
+                    f"{error}; a round past retention_rounds can be checked with --records-only"
+                )
         except HearthlineError as error:
             if isinstance(error, RefusedError) and error.code.is_retryable:
                 raise
@@ -140,6 +152,23 @@ class RoundVerifier:
             skipped_checks,
             header.job_number,
         )
+
+    async def _find_resumed_round(
+        self, record: RoundRecord, previous: StoredRecord | None
+    ) -> RoundHeader | None:
+        """Return the job's last round with the opening's model, if `previous` has other outputs."""
+        if not (previous and _has_other_start(record, previous.view.header)):
+            return None
+        opening, last_number = record.body.opening, previous.view.header.round_number
+        for header in reversed(await self._coordinator.get_headers(1, last_number)):
+            if (number := header.round_number) <= last_number and header.model == opening.model:
+                stored = await self._fetch_record(number)
+                is_signed = stored.is_authentic(
+                    self._connection.info.pool_id, self._genesis, number
+                )
+                if is_signed and stored.view.header.job_number == opening.job_number:
+                    return stored.view.header
+        return None
 
     def _list_skipped_checks(self, stored: StoredRecord) -> list[str]:
         if stored.view.header.protocol_version == 1:
@@ -267,6 +296,15 @@ class RoundVerifier:
             await check_duplicates(storage, spec, record.body, pairs, indexes)
         if record.header.accepted_count:
             await recompute_outputs(storage, spec, record)
+
+
+def _has_other_start(record: RoundRecord, previous: RoundHeader) -> bool:
+    """Return whether `record` follows a restore, and lacks an output of `previous`."""
+    opening = record.body.opening
+    velocity = previous.velocity if opening.procedure.momentum else None
+    is_other = (opening.model, opening.velocity) != (previous.model, velocity)
+    is_same_job = opening.job_number == previous.job_number
+    return is_other and is_same_job and follows_restore(record.header, previous)
 
 
 def _list_exhausted_segments(body: RoundBody) -> dict[int, int]:

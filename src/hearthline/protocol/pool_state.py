@@ -71,6 +71,7 @@ class PoolState(msgspec.Struct, kw_only=True):
     slow_links: SlowLinks = msgspec.field(default_factory=SlowLinks)
     data: tuple[DataSegment, ...]
     restored_round_reward: int = 0  # the highest `round_reward` since a restore; 0 without one
+    storage_loss_round: int = 0  # the last round before a restore that lacked the storage's disks
     batch_usage: BatchUsage = msgspec.field(default_factory=BatchUsage)
     ticket_bits: int = 0  # the price that demand has set; `min_ticket_bits` applies if higher
     established: EstablishedWorkers = msgspec.field(default_factory=EstablishedWorkers)

@@ -101,6 +101,7 @@ class PoolInfo(msgspec.Struct, frozen=True, kw_only=True, dict=True):
     self_test: tuple[Measurement, ...]  # of job 1, like `replay_test`
     replay_test: ReplayTest | None  # None until a version 1 pool is upgraded
     internal_urls: tuple[str, ...] = ()  # the coordinators' ports for storage nodes and validators
+    storage_loss_round: int = 0  # a restore may have lost the updates and models up to this round
 
     @cached_property
     def genesis(self) -> Genesis:
