@@ -11,6 +11,8 @@ from nacl.signing import SigningKey
 from devtools.simulation import world
 from hearthline.client.accounts import change_payout_address
 from hearthline.local.pool import LocalPool, list_joined_names
+from hearthline.operations.archive_download import build_archived_config
+from hearthline.operations.archive_search import ArchiveSearch
 from hearthline.operations.connection import archive_directory, connect_operator
 from hearthline.pool.config import build_local_config, write_config
 from hearthline.pool.directory import PoolDirectory
@@ -20,6 +22,7 @@ from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.pool.settlement_files import read_settlement_files
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import get_public_key
+from hearthline.protocol.genesis import StorageNode
 from tests.operations.test_log_archive import kill_nodes, restore_copy, run_paid_round, set_address
 from tests.operations.test_outdated_archives import OPERATOR_FILE, restart_storage
 from tests.support.object_store import CREDENTIALS
@@ -139,6 +142,17 @@ async def test_settle_leaves_no_gap_in_another_directory(cluster, tmp_path):
     await pay_two_settlements(cluster, cluster.pool.path)
     await run_command("settle", pool.path)
     assert len(read_settlement_files(pool, 1)) == 2
+
+
+async def test_machines_behind_one_host_name_stay_separate_hosts(cluster):
+    urls = [node.url.replace("127.0.0.1", "localhost") for node in build_local_config(1, 2).storage]
+    added = [StorageNode(f"added-{index}", url) for index, url in enumerate(urls)]
+    nodes = (*cluster.pool.config.storage_nodes, *added)
+    kill_nodes(cluster, "coordinator-0")
+    search = ArchiveSearch(cluster.pool.secret, cluster.session)
+    await search.add_nodes(cluster.client.urls.values())
+    state = replace(await search.find_state(), storage_nodes=nodes)
+    assert build_archived_config(state, search).storage_nodes == nodes
 
 
 async def test_bucket_of_the_storage_nodes_is_restored(credentials, cluster, tmp_path):

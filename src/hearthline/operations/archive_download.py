@@ -106,9 +106,17 @@ def build_archived_config(state: StateObject, search: ArchiveSearch) -> PoolConf
     if search.bucket and (not object_store or object_store.bucket != search.bucket.config.bucket):
         object_store = search.bucket.config
     nodes = [node for node in state.storage_nodes if node.name in process_counts]
-    return replace(
+    config = replace(
         config,
         storage=tuple(map(build_table, nodes)),
         parameters=pool_state.parameters,
         object_store=search.object_store or object_store,
     )
+    # The log names only shared hosts. Any other node is alone, even if its URL suggests otherwise.
+    logged_hosts = {node.name: node.host for node in nodes}
+    if any(node.host != logged_hosts.get(node.name, node.host) for node in config.storage_nodes):
+        storage = (
+            replace(table, host=logged_hosts[table.name] or table.name) for table in config.storage
+        )
+        config = replace(config, storage=tuple(storage))
+    return config
