@@ -27,10 +27,11 @@ proves less, and nothing false.
 - The stamp counts only if every storage node has it, so a larger pool's rule is as strict as before.
 - It counts only in the pool's own directory. A first design accepted it anywhere, but a node that was stopped during its removal has an original disk too.
 - It does not count with `--last-opened-round`, or an operator who knows of a rollback would have no way to say so.
+- During a write, the stamp allows a range of change times. With an exact one, a kill in the middle of a background upload needed the option again.
 - The stamp has no fsync. After a power loss it may be outdated, and the restore then asks for the option as before.
 - Only a version that a write quorum lists is recorded. One on a single node may never have been acknowledged.
 
 ## Cost
 
-Each operator's command ends with a listing of the archive and six small requests, for at most 3 s if nodes hang. A storage node writes 30 bytes after each object.
+Each operator's command ends with a listing of the archive and six small requests, for at most 15 s if nodes hang. A storage node writes 63 bytes before and after each object.
 A snapshot of a one-node pool's device from after the last command is accepted without the option; the restore prints the state's time.

@@ -73,7 +73,7 @@ class ArchiveListing(msgspec.Struct, frozen=True):
     # Since the start of its process, after which its disk cannot have been rolled back:
     has_received_state: bool = False
     first_round_number: int | None = None
-    is_original: bool = False  # see `ObjectDirectory`
+    is_original: bool = False  # its directory has a valid `DirectoryStamp`
     object_store: ObjectStoreConfig | None = None
     bucket_version: str = ""  # of the head in the bucket, when the node last listed that
     process_id: str = ""  # random; empty up to release 0.5.0

@@ -130,7 +130,7 @@ class ArchiveSearch:
             read_object = partial(_read_local_object, directory)
             write_object, name = partial(_write_local_object, directory), path.parent.name
             listing = ArchiveListing(
-                name, directory.list_versions(), round_number, is_original=directory.is_original
+                name, directory.list_versions(), round_number, is_original=directory.stamp.is_valid
             )
             self._copies.append(
                 _Copy(listing, read_object, write_object, configured_urls.get(name))

@@ -15,7 +15,7 @@ from hearthline.pool.operator_record import (
     read_operator_record,
     select_ended_stakes,
 )
-from hearthline.timing import RESEND_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S
 
 
 async def record_observations(connection: PoolClients, pool: PoolDirectory) -> OperatorRecord:
@@ -26,7 +26,7 @@ async def record_observations(connection: PoolClients, pool: PoolDirectory) -> O
     record = read_operator_record([pool.path])
     log_version, ended_stakes, final_round = "", {}, RecordedRound()
     with suppress(*REQUEST_ERRORS):
-        async with asyncio.timeout(RESEND_TIMEOUT_S):
+        async with asyncio.timeout(ABANDON_TIMEOUT_S):
             if await has_other_round(connection, record.final_round):
                 return record
             if number := await connection.find_latest_round():

@@ -19,6 +19,7 @@ from blake3 import blake3
 from cryptography.exceptions import InvalidTag
 from cryptography.hazmat.primitives.ciphers.aead import ChaCha20Poly1305
 
+from hearthline.pool.directory_stamp import DirectoryStamp
 from hearthline.pool.files import (
     evict_cached_pages,
     remove_temporary_files,
@@ -209,23 +210,14 @@ class ObjectDirectory:
     def __init__(self, node_directory: Path, name: str = LOG_ARCHIVE_DIRECTORY) -> None:
         self._path = node_directory / name
         self._lock = threading.Lock()  # a listing during a replacement could miss both versions
-        self._stamp_path = node_directory / f"{name}.stamp"
-        # Whether the directory is the one that acknowledged the objects, not an earlier copy of it.
-        self.is_original = False
-        with suppress(OSError):
-            self.is_original = self._stamp_path.read_bytes() == self._compute_stamp()
-
-    def mark_original(self) -> None:
-        """Record that the directory has a current state, and keep recording its changes."""
-        self.is_original = True
-        self._update_stamp()
+        self.stamp = DirectoryStamp(self._path)
 
     def prepare_directory(self) -> None:
         """Create the directory, and delete the files of interrupted writes."""
         self._path.mkdir(exist_ok=True)
         sync_path(self._path.parent)
-        remove_temporary_files(self._path)
-        self._update_stamp()
+        with self.stamp.record_change():
+            remove_temporary_files(self._path)
 
     def list_versions(self) -> dict[str, str]:
         """Return the highest version of each slot."""
@@ -250,28 +242,17 @@ class ObjectDirectory:
 
     def write_object(self, name: ObjectName, data: bytes) -> None:
         """Durably store `data`, and then delete the objects that the highest version replaces."""
-        write_atomically(self._path / str(name), blake3(data).digest() + data, 0o600)
-        with self._lock:
-            names = self._list_names(None if name.slot == CHECKPOINT_SLOT else name.slot)
-            for outdated in set(names).difference(select_latest_versions(names).items()):
-                (self._path / str(outdated)).unlink(missing_ok=True)
-        self._update_stamp()
+        with self.stamp.record_change():
+            write_atomically(self._path / str(name), blake3(data).digest() + data, 0o600)
+            with self._lock:
+                names = self._list_names(None if name.slot == CHECKPOINT_SLOT else name.slot)
+                for outdated in set(names).difference(select_latest_versions(names).items()):
+                    (self._path / str(outdated)).unlink(missing_ok=True)
 
     def delete_object(self, name: ObjectName) -> None:
         """Delete the object `name`, if it exists."""
-        (self._path / str(name)).unlink(missing_ok=True)
-        self._update_stamp()
-
-    def _compute_stamp(self) -> bytes:
-        """No tool that copies files can set these, so only a snapshot of the device keeps them."""
-        status = self._path.stat()
-        return b"%d %d\n" % (status.st_ino, status.st_ctime_ns)
-
-    def _update_stamp(self) -> None:
-        """It needs no fsync: without a matching stamp, a restore only asks for more evidence."""
-        if self.is_original:
-            with self._lock, suppress(OSError):
-                self._stamp_path.write_bytes(self._compute_stamp())
+        with self.stamp.record_change():
+            (self._path / str(name)).unlink(missing_ok=True)
 
     def _list_names(self, slot: str | None = None) -> list[ObjectName]:
         prefix = "" if slot is None else f"{slot}."

@@ -151,7 +151,7 @@ class LogArchiveService:
             self._context.peers.urls,
             has_received_state,
             self._round_file.first_round_number,
-            self._directory.is_original,
+            self._directory.stamp.is_valid,
             self._bucket.config if self._bucket else None,
             bucket_version=self._bucket_version or "",
             process_id=self._process_id,
@@ -176,8 +176,8 @@ class LogArchiveService:
         if await self._disk.run_read(partial(self._directory.is_fenced, name)):
             message = "the pool was restored, so this coordinator is outdated; move its data away"
             raise RefusedError(ErrorCode.UNAVAILABLE, message)
-        if name.slot == STATE_SLOT and not self._directory.is_original:
-            await self._disk.run_operation(self._directory.mark_original)
+        if name.slot == STATE_SLOT and not self._directory.stamp.is_valid:
+            await self._disk.run_operation(self._directory.stamp.mark_valid)
         self._has_received_state |= name.slot == STATE_SLOT
         if not name.slot.startswith(SEGMENT_SLOT_PREFIX):  # it is of no use before the next head
             self._write_count = write_count = self._write_count + 1
