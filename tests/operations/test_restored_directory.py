@@ -5,6 +5,7 @@ import shutil
 import time
 
 import pytest
+from blake3 import blake3
 from msgspec.structs import replace
 from nacl.signing import SigningKey
 
@@ -22,6 +23,7 @@ from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.pool.settlement_files import read_settlement_files
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import get_public_key
+from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import StorageNode
 from tests.operations.test_log_archive import kill_nodes, restore_copy, run_paid_round, set_address
 from tests.operations.test_outdated_archives import OPERATOR_FILE, restart_storage
@@ -112,6 +114,27 @@ async def test_changed_file_is_archived_after_the_clock_is_set_back(cluster, tmp
             monkeypatch.setattr(time, "time_ns", lambda: 1)
     await restore_new_directory(cluster, tmp_path / "new")
     assert (tmp_path / "new" / OPERATOR_FILE).read_bytes() == b"second"
+
+
+async def test_only_a_needed_file_must_be_readable(cluster, tmp_path):
+    path = copy_directory(cluster, tmp_path / "admin")
+    write_atomically(path / KEY_FILE, encode_key(SigningKey(bytes(32))))
+    await run_command("pool", "apply", path)
+    kill_nodes(cluster, "coordinator-0")
+    for object_path in cluster.pool.path.glob("nodes/storage-0/log-archive/file-*"):
+        content = b"not what the pool has encrypted"
+        object_path.write_bytes(blake3(content).digest() + content)
+    with pytest.raises(HearthlineError, match="no copy of archive object file-"):
+        await restore_new_directory(cluster, tmp_path / "new")
+    assert (await restore_copy(cluster, path)).is_complete
+
+
+async def test_restore_names_a_node_that_its_config_changes(cluster, tmp_path):
+    path, config = copy_directory(cluster, tmp_path / "admin"), cluster.pool.config
+    storage = (replace(config.storage[0], site="east"),)
+    write_config(path / "pool.toml", replace(config, storage=storage))
+    (note,) = (await restore_new_directory(cluster, path)).notes
+    assert note.endswith("site or processes of storage-0")
 
 
 async def pay_two_settlements(cluster, path):

@@ -10,7 +10,7 @@ import msgspec
 
 from hearthline.client.log_archive import ArchiveWriter
 from hearthline.pool import directory as layout
-from hearthline.pool.files import check_stored_file
+from hearthline.pool.files import check_stored_file, compute_file_digest
 from hearthline.pool.log_archive import FIRST_VERSION, ObjectDirectory, ObjectName, format_version
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY, TRANSFER_SUFFIX
 from hearthline.protocol.crypto import Digest, compute_digest, hash_tagged
@@ -96,6 +96,15 @@ async def read_held_out_parts(writer: ArchiveWriter, digest: Digest) -> AsyncIte
     for name in map(ObjectName._make, sorted(writer.list_latest_versions().items())):
         if name.slot.startswith(prefix) and (content := await writer.read_content(name)):
             yield msgspec.msgpack.decode(content, type=FilePart).content
+
+
+def list_local_slots(pool_path: Path) -> set[str]:
+    """Return the slots whose files `pool_path` has, so that a restore need not read them."""
+    slots = set(_encode_revisions(pool_path))
+    for path, file_slots in _list_file_slots(pool_path).items():
+        if not _is_held_out(path) or compute_file_digest(path) == path.name:
+            slots.update(file_slots)
+    return slots
 
 
 def _compute_new_version(versions: Mapping[str, str]) -> str:

@@ -155,6 +155,8 @@ async def _attempt_restore(pool_path: Path, options: RestoreOptions) -> RestoreR
             write_settlement_files(inputs, len(state.settled_rounds), pool_path)
             assignments = _install_state(inputs, state, pool_path, history, backup_path)
     notes += _list_notes(inputs, pool_path, assignments, search.object_store)
+    if archived and (names := _list_changed_nodes(archived, inputs.config)):
+        notes.append(f"pool.toml changes the URL, host, site or processes of {', '.join(names)}")
     unproven_state = describe_state(archived) if archived and history.is_unproven else None
     result = _build_result(inputs, state, pool_path, history)
     return msgspec.structs.replace(result, unproven_state=unproven_state, notes=notes)
@@ -300,6 +302,14 @@ def _install_state(
         files.copy_file(inputs.path / DATABASE_FILE_NAME, path)
     files.copy_file(inputs.path / layout.GENESIS_FILE, pool_path / layout.GENESIS_FILE)
     return assignments
+
+
+def _list_changed_nodes(archived: StateObject, config: PoolConfig) -> list[str]:
+    logged, configured = (
+        {(get_configured_name(node), node.url, node.host, node.site) for node in nodes}
+        for nodes in (archived.storage_nodes, config.storage_nodes)
+    )
+    return sorted({name for name, *_ in logged ^ configured})
 
 
 def _list_notes(

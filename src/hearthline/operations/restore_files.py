@@ -7,7 +7,7 @@ from pathlib import Path
 
 import msgspec
 
-from hearthline.client.private_files import FILE_SLOT_PREFIX, FilePart
+from hearthline.client.private_files import FILE_SLOT_PREFIX, FilePart, list_local_slots
 from hearthline.coordinator.database import DATABASE_FILE_NAME
 from hearthline.coordinator.log_archive_formats import read_settlement_json
 from hearthline.operations.archive_search import ArchiveSearch
@@ -48,12 +48,19 @@ async def restore_private_files(
     objects.sort(key=lambda parts: parts[0].version, reverse=True)
     # The first version of a file is never later than a backup's.
     count = 0 if prefers_backup else sum(parts[0].version != FIRST_VERSION for parts in objects)
-    for parts in objects[:count]:
-        await _download_file(search, parts, pool_path)
+    await _download_files(search, objects[:count], pool_path)
     if backup:
         _copy_backup_files(*backup, pool_path)
-    for parts in objects[count:]:
-        await _download_file(search, parts, pool_path)
+    await _download_files(search, objects[count:], pool_path)
+
+
+async def _download_files(
+    search: ArchiveSearch, objects: list[list[ObjectName]], pool_path: Path
+) -> None:
+    local_slots = list_local_slots(pool_path) if objects else set()
+    for parts in objects:
+        if parts[0].slot not in local_slots:
+            await _download_file(search, parts, pool_path)
 
 
 async def _download_file(search: ArchiveSearch, parts: list[ObjectName], pool_path: Path) -> None:
