@@ -139,9 +139,11 @@ def list_paid_credits(body):
         for item, count in zip(updates, counts, strict=True)
         if item["credit"] and count >= size and not item["deferral_reason"]
     ]
-    if procedure["mode"] == "open" or not full:
+    if procedure["mode"] == "open":
         return [item["credit"] for item in updates]
-    if references := [item["credit"] for item in full if item["standing"] == "reference"]:
+    if not full:
+        typical = body["challenge"]["rules"]["reference_credit"]
+    elif references := [item["credit"] for item in full if item["standing"] == "reference"]:
         typical = int(statistics.median(references))
     else:
         vetted = [item for item in full if item["standing"] != "unvetted"]

@@ -176,6 +176,14 @@ def test_partial_shard_without_audited_keys(overrides, gain_ratio, expected_rati
     assert rewards[NEWCOMER] / rewards[WORKERS[0]] == pytest.approx(expected_ratio, rel=1e-4)
 
 
+def test_partial_shard_earns_only_its_share_in_a_round_without_a_full_one():
+    full_amount, partial_amount = (
+        get_rewards(create_study().run_round({NEWCOMER: Work(shard_share=share)}))[NEWCOMER]
+        for share in (1, 0.25)
+    )
+    assert partial_amount / full_amount == pytest.approx(0.225, rel=1e-3)
+
+
 @pytest.mark.parametrize(("first", "second"), [(0.003, 0.0003), (0.0003, 0.003)])
 def test_an_audit_uses_the_tolerance_of_the_audited_round(monkeypatch, first, second):
     build_reveal_entry = world.build_reveal_entry

@@ -58,7 +58,7 @@ class WorkerRewards(NamedTuple):
 def recompute_worker_rewards(body: RoundBody) -> WorkerRewards:
     """Return the rewards that follow from the credits in `body`."""
     opening, parameters = body.opening, body.opening.parameters
-    credits = rewards.compute_paid_credits(opening, rewards.list_pay_inputs(body.updates))
+    credits = rewards.compute_paid_credits(opening, rewards.list_pay_inputs(body.updates), None)
     reward = rewards.compute_reward_pools(parameters, parameters.round_reward)[0]
     budget, validator_budget = rewards.compute_reward_pools(parameters, opening.reward_budget)
     tiers, totals = list(map(_get_tier, body.updates)), [0] * len(Tier)

@@ -56,10 +56,13 @@ def compute_reward_pools(parameters: Parameters, reward_budget: int) -> tuple[in
     return reward_budget - validator_pool, validator_pool
 
 
-def compute_paid_credits(opening: RoundOpening, updates: Sequence[PayInput]) -> list[int]:
+def compute_paid_credits(
+    opening: RoundOpening, updates: Sequence[PayInput], reference_credit: int | None
+) -> list[int]:
     """Return the credits, with those of partial shards set by the median credit of the full ones.
 
     A partial shard's own gain is not proportional to its work, and only a replay proves that work.
+    Without a full one, `reference_credit` stands for that median. Version 5 passes None.
     """
     size, credits = opening.procedure.shard_sequence_count, [item.credit for item in updates]
     if opening.procedure.mode == "open" or all(item.sequence_count >= size for item in updates):
@@ -69,9 +72,9 @@ def compute_paid_credits(opening: RoundOpening, updates: Sequence[PayInput]) -> 
         for item in updates
         if item.credit and item.sequence_count >= size and item.deferral_reason is None
     ]
-    if not full_updates:
+    if (median := _compute_median(full_updates) if full_updates else reference_credit) is None:
         return credits
-    scaled_median = PARTIAL_SHARD_PERCENT * _compute_median(full_updates)
+    scaled_median = PARTIAL_SHARD_PERCENT * median
     return [
         max(1, min(scaled_median * count // (100 * size), credit * size // count))
         if credit and count < size
@@ -114,7 +117,10 @@ def compute_worker_rewards(
     If they and the validators' full `validator_amount` exceed `reward_budget`, both fall by the
     same factor. Only `max_suspect_percent` gives suspect updates a lower rate.
     """
-    parameters, credits = opening.parameters, compute_paid_credits(opening, updates)
+    parameters, credits = (
+        opening.parameters,
+        compute_paid_credits(opening, updates, rules.reference_credit),
+    )
     reward = budget = compute_reward_pools(parameters, parameters.round_reward)[0]
     full_amounts = _pay_shares(credits, rules.full_reward_credit, reward)
     max_validator_amount = None
