@@ -33,5 +33,6 @@ proves less, and nothing false.
 
 ## Cost
 
-Each operator's command ends with a listing of the archive and six small requests, for at most 15 s if nodes hang. A storage node writes 63 bytes before and after each object.
+Each operator's command ends with a listing of the archive and about eight small requests: 100 ms with three storage nodes on a loaded machine (median of 9; worst 117), and
+at most 15 s if nodes hang. A storage node writes 63 bytes before and after each object.
 A snapshot of a one-node pool's device from after the last command is accepted without the option; the restore prints the state's time.
