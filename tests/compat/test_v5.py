@@ -45,7 +45,7 @@ def test_checkpoint_continues_until_its_pending_pay_is_audited(name):
     headers = [views.decode_record(data).header for data in history.records]
     headers += [record.header for record in study.records]
     status = study.pool.machine.get_status()
-    assert status.pending_amount == 0
+    assert status.pending_amount == status.deferred_amount == 0
     assert status.spent_amount == sum(
         item.vested_amount + item.validator_reward for item in headers
     )

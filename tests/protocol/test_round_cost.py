@@ -92,3 +92,15 @@ def test_keys_are_vetted_although_their_updates_earn_nothing(overrides):
     study.run_remaining_audits()
     assert study.pool.machine.pool.established.list_vetted_keys() >= {*KEYS}
     check_money(study)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flood-lowers-failed-tests")
+def test_newcomers_failed_tests_earn_the_common_rate_beside_a_flood():
+    study = run_rounds([], round_reward=ROUND_REWARD, full_reward_worker_count=1)
+    study.pool.vet_workers(KEYS[:4])
+    study.run_round(dict.fromkeys(world.build_keys("flood", 30), DIVERGED_COPY))
+    while not study.run_round({}).header.failed_audit_count:
+        pass
+    study.run_round(dict.fromkeys(KEYS[:4], HONEST_WORK) | dict.fromkeys(KEYS[4:8], DIVERGED_WORK))
+    study.run_remaining_audits()
+    assert study.vested_amounts[KEYS[4]] == study.vested_amounts[KEYS[0]]
