@@ -15,6 +15,7 @@ from pathlib import Path
 
 from devtools.faults.scenarios import (
     FIRST_SETTINGS_SEED,
+    check_copy_coverage,
     check_early_commits,
     check_early_reveals,
     check_round_progress,
@@ -43,7 +44,7 @@ def run_seed(output_directory: Path, seed: int) -> dict:
     else:
         headers = [final.header for final in history.final_rounds.values()]
         result["violations"] += check_round_progress(history) + check_early_reveals(history)
-        result["violations"] += check_early_commits(history)
+        result["violations"] += check_early_commits(history) + check_copy_coverage(history)
         result["accepted_counts"] = [header.accepted_count for header in headers]
         result["extensions"] = Counter(item.cause for one in headers for item in one.extensions)
         result["early_close_count"] = sum(

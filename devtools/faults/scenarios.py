@@ -7,7 +7,7 @@ from typing import NamedTuple, get_args
 from msgspec import UNSET, UnsetType
 from msgspec.structs import replace
 
-from hearthline.bench.events import ACKNOWLEDGED, CommitAttempt, RevealAttempt
+from hearthline.bench.events import ACKNOWLEDGED, CommitAttempt, CopiesChecked, RevealAttempt
 from hearthline.bench.history import History
 from hearthline.bench.plan import REFERENCE_COUNT
 from hearthline.bench.scenario import (
@@ -171,6 +171,16 @@ def check_round_progress(history: History) -> list[str]:
     ]
 
 
+def check_copy_coverage(history: History) -> list[str]:
+    """Return a violation unless a run with drawn settings checked a round after its last fault."""
+    scenario = history.plan.scenario
+    fault_round = max(fault.round_number for fault in scenario.faults)
+    checks = history.select_events(CopiesChecked)
+    if scenario.seed < FIRST_SETTINGS_SEED or any(item.last_round > fault_round for item in checks):
+        return []
+    return [f"progress/copies_unchecked: no round after round {fault_round} was checked in the run"]
+
+
 def is_sent_by_send_by(history: History, reveal: RevealAttempt) -> bool:
     """Return whether `reveal` started by the send-by time that the reveal window opened with."""
     if (final := history.final_rounds.get(reveal.round_number)) is None:
@@ -293,8 +303,8 @@ def _draw_settings(rng: random.Random, scenario: Scenario) -> Scenario:
         scenario = replace(scenario, vetted=True)
     scenario = replace(scenario, parameters=parameters)
     if rng.random() < 0.5:
-        return replace(_close_windows_early(rng, scenario), rounds=scenario.rounds + 3)
-    return replace(scenario, rounds=scenario.rounds + 8)
+        return replace(_close_windows_early(rng, scenario), rounds=scenario.rounds + 6)
+    return replace(scenario, rounds=scenario.rounds + 12)
 
 
 def _close_windows_early(rng: random.Random, scenario: Scenario) -> Scenario:

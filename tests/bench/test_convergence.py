@@ -7,6 +7,7 @@ import pytest
 from blake3 import blake3
 
 from hearthline.bench import convergence, faults
+from hearthline.bench.events import CopiesChecked, Failure
 from hearthline.bench.scenario import Fault
 from hearthline.protocol.genesis import BlobRef
 from hearthline.protocol.parameters import Parameters
@@ -84,7 +85,9 @@ async def test_copies_are_due_a_minute_after_their_round_and_after_a_fault(monke
     watcher = Mock(wait_for_phase=wait_for_phase, wait_for_anchor=AsyncMock())
     injector = faults.FaultInjector(context, watcher, nodes)
     await injector.check_copies_between_rounds()
-    assert [call.args[0].message for call in recorder.record_event.call_args_list[1:]] == [
-        "after round 4, rounds up to 2 lack copies",
-        "after round 5, rounds up to 3 lack copies",
+    assert [call.args[0] for call in recorder.record_event.call_args_list[1:]] == [
+        CopiesChecked(4, 2),
+        Failure("after round 4, rounds up to 2 lack copies"),
+        CopiesChecked(5, 3),
+        Failure("after round 5, rounds up to 3 lack copies"),
     ]

@@ -207,6 +207,13 @@ class FaultInjected(_Event, frozen=True):
     affected_nodes: list[str] = []  # `node`, or all of a site, of a cut or of a rolling restart
 
 
+class CopiesChecked(_Event, frozen=True):
+    """After a round, and while the pool ran, the blobs up to `last_round` were checked."""
+
+    round_number: int
+    last_round: int
+
+
 class NodesReported(_Event, frozen=True):
     """The nodes that one coordinator reports as faulty, after each change."""
 
@@ -283,6 +290,7 @@ Event = (
     | Verification
     | Recomputation
     | FaultInjected
+    | CopiesChecked
     | NodesReported
     | Failure
     | LoggedWarning

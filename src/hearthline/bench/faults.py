@@ -11,7 +11,7 @@ import msgspec
 from msgspec.structs import replace
 
 from hearthline.bench.convergence import check_convergence, check_copies
-from hearthline.bench.events import Failure, FaultInjected
+from hearthline.bench.events import CopiesChecked, Failure, FaultInjected
 from hearthline.bench.history import Recorder
 from hearthline.bench.nodes import MachineNodes
 from hearthline.bench.plan import MachineContext, RunPlan
@@ -146,7 +146,10 @@ class FaultInjector:
             problem = await check_copies(
                 self._context, self._watcher.coordinator, names, last_round, COPY_CHECK_TIMEOUT_S
             )
-            if problem and max(self._fault_ends_s, default=due_s) <= due_s:
+            if max(self._fault_ends_s, default=due_s) > due_s:  # a fault has begun meanwhile
+                continue
+            self._recorder.record_event(CopiesChecked(number, last_round))
+            if problem:
                 self._recorder.record_event(Failure(f"after round {number}, {problem}"))
 
     async def _copy_disks(self, fault: Fault) -> dict[str, Path]:
