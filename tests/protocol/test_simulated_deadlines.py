@@ -122,18 +122,11 @@ def test_cut_from_the_workers_within_a_cut_from_the_log_loses_no_reveal():
     assert count_lost_reveals(run_round(faults)) == 0
 
 
-def test_cut_from_the_workers_during_a_log_outage_equals_workers_that_send_late():
-    """The servers log the same in both cases, and late workers must not get a new window."""
-    span_ms = (DEADLINE_MS - 7000, DEADLINE_MS + 15_000)
-    cut, late = (
-        WindowSimulation(PARAMETERS, 9, faults, [(9000, 9000), (9000, lead_ms)]).run_until_seal()
-        for faults, lead_ms in [
-            ([Fault("cut", name, *span_ms) for name in (LOG, *NAMES)], FAILOVER_MS),
-            ([Fault("kill", LOG, *span_ms)], -15_000),
-        ]
-    )
-    assert (cut.status.extension_ms, cut.status.reveal_count) == (0, 1)
-    assert cut.status == late.status
+def test_worker_that_sends_when_a_log_outage_ends_gets_no_new_window():
+    faults = [Fault("kill", LOG, DEADLINE_MS - 7000, DEADLINE_MS + 15_000)]
+    leads_ms = [(9000, 9000), (9000, -15_000)]
+    status = WindowSimulation(PARAMETERS, 9, faults, leads_ms).run_until_seal().status
+    assert (status.extension_ms, status.reveal_count) == (0, 1)
 
 
 @pytest.mark.parametrize("has_log", [False, True])

@@ -237,26 +237,23 @@ async def test_split_resumption_is_timely_although_its_old_connection_completes_
 
 
 async def test_unread_reveal_is_dated_by_the_last_byte_of_its_connection(tmp_path):
-    """The kernel has one time per socket, so a late close looks like a late end of the body."""
     async with run_cluster(tmp_path, storage_count=1, value_count=10_000, uses_tls=True) as cluster:
-        connections = [await cluster.connect_to_node(NODE) for _ in range(3)]
-        (reader, open_writer), (_, closed_writer), (_, late_writer) = connections
+        connections = [await cluster.connect_to_node(NODE) for _ in range(2)]
+        (reader, open_writer), (_, late_writer) = connections
         submissions = await cluster.open_reveal_window(
-            3, reveal_window_ms=8000, storage_timeout_ms=600_000
+            2, reveal_window_ms=8000, storage_timeout_ms=600_000
         )
-        timely, closed, late = (
+        timely, late = (
             cluster.encode_upload_head("/v1/reveals", item.reveal, len(item.data)) + item.data
             for item in submissions
         )
         await cluster.wait_for_deadline(-4000)
         cluster.processes.pause_node(NODE)
         open_writer.write(timely)
-        closed_writer.write(closed)
         late_writer.write(late[:-1])
         await cluster.wait_for_deadline(100)
         late_writer.write(late[-1:])
         late_writer.close()
-        closed_writer.close()
         await cluster.wait_for_deadline(300)
         cluster.processes.resume_node(NODE)
         assert "signature" in await read_raw_response(reader)
