@@ -95,7 +95,7 @@ def test_repeated_bytes_of_an_upload_earn_no_allowance():
 @pytest.mark.parametrize("has_log", [True, False])
 def test_bytes_without_a_commitment_fill_the_link_only_while_none_can_be_checked(has_log):
     (node := Node(SEND_BY_MS, is_checked=False)).run_until(DEADLINE_MS, FULL_RATE, has_log=has_log)
-    assert node.allowances.is_link_full is not has_log
+    assert node.allowances.link.is_full is not has_log
 
 
 def test_time_on_a_full_link_is_credited_and_no_more():
@@ -107,6 +107,14 @@ def test_time_on_a_full_link_is_credited_and_no_more():
 def test_only_an_upload_that_keeps_pace_with_a_full_link_is_timely(bytes_per_s, is_timely):
     (node := Node(SEND_BY_MS)).run_until(DEADLINE_MS + 10_000, bytes_per_s, FULL_RATE)
     assert node.finish_upload() is is_timely
+
+
+def test_link_that_is_slower_than_declared_counts_as_full_from_before_its_probes_lagged():
+    rates = (FULL_RATE // 40, FULL_RATE // 2)
+    (node := Node(SEND_BY_MS - 5000)).run_until(SEND_BY_MS + 2000, *rates)
+    node.run_until(DEADLINE_MS, *rates, **LINK)
+    node.run_until(DEADLINE_MS + 5000, *rates)  # its probes need not lag all the time
+    assert node.find_expiry_ms(rates[0]) == pytest.approx(15_000, abs=1000)
 
 
 def test_byte_that_is_withheld_on_a_full_link_is_late():

@@ -13,15 +13,13 @@ from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.entries import Interval
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.rounds.windows import compute_allowance_limit_ms, compute_retry_margin_ms
+from hearthline.storage.link_load import LinkLoad
 from hearthline.timing import ABANDON_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 UploadKey = tuple[int, PublicKey]  # round number and worker
 
-FULL_LINK_SHARE = 0.8  # of `storage_bytes_per_s`
 MIN_DELAY_MS = 1000  # a shorter one fits into the retry margin, even after a move
 
-_IDLE_LINK_SHARE = 0.6  # a full link counts as such until its rate falls below this share
-_RATE_WINDOW_MS = 500
 _MAX_RATE_RATIO = 8  # of the fastest flow on a full link to the slowest
 _COPY_FLOW_COUNT = 4  # that share the link with the uploads
 _MAX_TICK_GAP_MS = 200  # the process was stalled for the rest of a longer one
@@ -71,16 +69,12 @@ class UploadAllowances:
     """
 
     def __init__(self) -> None:
-        self.is_link_full = False
-        self.is_probed_full = False  # it is so by probes, at a rate below the declared one
-        self._bytes_per_s = 0.0  # a moving average of the bytes that are new and valid
+        self.link = LinkLoad()
         self._clocks: dict[UploadKey, _Clock] = {}  # of the latest round, until the seal
         self._open_clocks: dict[UploadKey, _Clock] = {}
         self._parameters = Parameters()
         self._now_ms = self._deadline_ms = self._grace_ms = 0
         self._has_log = True
-        self._received_size = 0  # since the last tick
-        self._probed_ms = 0.0  # the further time for which those bytes fill a probed link
         self._ms_per_byte = 0.0  # that an upload earns, by the latest tick with a full link
 
     @property
@@ -99,7 +93,7 @@ class UploadAllowances:
         """Note that `key` matches a commitment."""
         if (clock := self._clocks.get(key)) and not clock.is_checked:
             clock.is_checked = True
-            self._received_size += clock.size * self._has_log
+            self.link.record_bytes(clock.size * self._has_log)
 
     def close_upload(self, key: UploadKey) -> None:
         """Note that `key` is discarded or decided. A repetition of a valid one keeps its clock."""
@@ -139,7 +133,7 @@ class UploadAllowances:
 
     def record_bytes(self, size: int) -> None:
         """Note that `size` bytes of a copy or a sum have arrived."""
-        self._received_size += size
+        self.link.record_bytes(size)
 
     def record_progress(
         self, key: UploadKey, size: int, arrival_ms: int, is_buffer_full: bool = False
@@ -158,7 +152,7 @@ class UploadAllowances:
         self.finish_wait(key, arrival_ms)
         self._check_idle_time(clock, arrival_ms)
         if (new_size := size - clock.size) > 0:
-            self._received_size += new_size * (clock.is_checked or not self._has_log)
+            self.link.record_bytes(new_size * (clock.is_checked or not self._has_log))
             if arrival_ms - clock.advanced_ms > MIN_DELAY_MS:
                 clock.gap_ms = (clock.advanced_ms, arrival_ms)
             clock.size, clock.advanced_ms = size, max(clock.advanced_ms, arrival_ms)
@@ -210,9 +204,9 @@ class UploadAllowances:
     def has_allowance(self, key: UploadKey) -> bool:
         """Return whether the clock of `key` stops here, so that another node would not help."""
         if not (clock := self._open_clocks.get(key)):
-            return self.is_link_full and key in self._clocks
+            return self.link.is_full and key in self._clocks
         is_delayed = self._get_delay_ms(clock, self._now_ms) + clock.moved_ms >= MIN_DELAY_MS
-        is_delayed |= self.is_link_full or clock.wait_start_ms is not None or self._grace_ms > 0
+        is_delayed |= self.link.is_full or clock.wait_start_ms is not None or self._grace_ms > 0
         return is_delayed and self._is_pending(clock) and not self._is_idle(clock)
 
     def has_delayed_uploads(self) -> bool:
@@ -230,11 +224,13 @@ class UploadAllowances:
         elapsed_ms, self._now_ms = max(0, now_ms - self._now_ms), now_ms
         self._deadline_ms, self._grace_ms, self._parameters = deadline_ms, tick.grace_ms, parameters
         self._has_log = tick.has_log
-        full_ms = self._measure_full_time_ms(elapsed_ms, tick.link_bytes_per_s)
+        full_ms = self.link.measure_full_time_ms(elapsed_ms, tick.link_bytes_per_s, parameters)
         clocks = [clock for clock in self._open_clocks.values() if clock.wait_start_ms is None]
-        if self.is_link_full:
+        if self.link.is_full:
             flow_count = len(clocks) + _COPY_FLOW_COUNT
-            self._ms_per_byte = 1000 * _MAX_RATE_RATIO * flow_count / max(1.0, self._bytes_per_s)
+            self._ms_per_byte = (
+                1000 * _MAX_RATE_RATIO * flow_count / max(1.0, self.link.bytes_per_s)
+            )
         for clock in clocks:
             running_ms = min(elapsed_ms, max(0, now_ms - clock.start_ms))
             silent_ms = min(running_ms, max(0, now_ms - clock.advanced_ms))
@@ -242,6 +238,10 @@ class UploadAllowances:
             clock.stall_ms += stall_ms
             clock.idle_ms += max(0, silent_ms - stall_ms - full_ms)
             clock.unearned_ms += min(full_ms, running_ms - stall_ms)
+            if (earlier_ms := full_ms - elapsed_ms) > 0:
+                own_ms = now_ms - clock.start_ms - clock.delay_ms - clock.unearned_ms
+                clock.unearned_ms += max(0, min(earlier_ms, own_ms))
+                clock.earned_ms += clock.size * self._ms_per_byte
             self._settle_time(clock)
             self._check_idle_time(clock, now_ms)
 
@@ -268,22 +268,6 @@ class UploadAllowances:
         delay_ms = clock.delay_ms * (clock.unearned_ms <= 2 * clock.delay_ms)
         is_allowed = arrival_ms <= self._compute_expiry_ms(clock, delay_ms)
         return self._deadline_ms if is_allowed else arrival_ms
-
-    def _measure_full_time_ms(self, elapsed_ms: int, probe_bytes_per_s: float) -> float:
-        """Return for how much of `elapsed_ms` valid bytes have filled the link."""
-        if not elapsed_ms:
-            return 0.0
-        size, self._received_size = self._received_size, 0
-        weight = math.exp(-elapsed_ms / _RATE_WINDOW_MS)
-        self._bytes_per_s = weight * self._bytes_per_s + (1 - weight) * 1000 * size / elapsed_ms
-        min_share = _IDLE_LINK_SHARE if self.is_link_full else FULL_LINK_SHARE
-        is_busy = self._bytes_per_s >= min_share * self._parameters.storage_bytes_per_s
-        self._probed_ms += 1000 * _MAX_RATE_RATIO * size / probe_bytes_per_s
-        probed_ms = min(elapsed_ms, self._probed_ms) * (probe_bytes_per_s < math.inf)
-        self._probed_ms = min(self._probed_ms - probed_ms, self._parameters.storage_timeout_ms)
-        self.is_link_full = is_busy or probed_ms > 0
-        self.is_probed_full = not is_busy and probed_ms == elapsed_ms
-        return elapsed_ms if is_busy else probed_ms
 
     def _settle_time(self, clock: _Clock) -> None:
         settled_ms = min(clock.earned_ms, clock.unearned_ms)

@@ -198,12 +198,12 @@ class Ingress:
 
     async def adjust_queue(self) -> None:
         """Fit the number of concurrent bodies to the link, until cancelled."""
-        context = self._context
+        context, link = self._context, self._heartbeats.planner.allowances.link
         while True:
-            load = context.compute_transfer_s(int(self.get_rate()))
-            if self._heartbeats.planner.allowances.is_probed_full:
-                load = 1.0
-            self._queue.adjust_limit(load, context.compute_transfer_s(context.update_size))
+            capacity = min(link.capacity, context.parameters.storage_bytes_per_s)
+            is_congested = link.is_full and self._heartbeats.is_congested
+            load = 1.0 if is_congested else self.get_rate() / capacity
+            self._queue.adjust_limit(load, context.update_size / capacity)
             await asyncio.sleep(STEP_S)
 
     def get_arrival_ms(self, request: web.Request) -> int:

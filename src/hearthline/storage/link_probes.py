@@ -24,10 +24,10 @@ from hearthline.protocol.placement import Placement, interleave_groups
 from hearthline.protocol.records import Phase
 from hearthline.protocol.rounds.slow_links import REPORT_LIFETIME_MS, SOURCE_COUNT
 from hearthline.storage import timing
-from hearthline.storage.allowances import FULL_LINK_SHARE
 from hearthline.storage.context import NodeContext
 from hearthline.storage.disk_probes import DiskMonitor
 from hearthline.storage.heartbeat import HeartbeatLogger
+from hearthline.storage.link_load import FULL_LINK_SHARE
 from hearthline.storage.worker_reports import WorkerReports
 from hearthline.timing import CHECK_INTERVAL_S, RESEND_TIMEOUT_S
 

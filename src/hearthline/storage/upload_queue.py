@@ -16,6 +16,8 @@ _MIN_LIMIT = 4
 _TARGET_LOAD = 0.95  # of the link
 _SATURATED_LOAD = 0.85
 _MAX_GROWTH_FACTOR = 4
+_MIN_GAIN = 1.1
+_MIN_PLATEAU_LOAD = 0.125
 _DECAY_FACTOR = 0.9
 
 
@@ -25,6 +27,7 @@ class UploadQueue:
     def __init__(self) -> None:
         self._limit = _MIN_LIMIT
         self._active_count = 0
+        self._queued_load = 0.0  # at the previous step, if bodies waited then
         self._waiters = deque[asyncio.Future[None]]()
 
     @contextlib.asynccontextmanager
@@ -50,7 +53,11 @@ class UploadQueue:
             limit = int(_DECAY_FACTOR * min(self._limit, self._active_count))
         else:
             factor = _TARGET_LOAD / max(load, _TARGET_LOAD / _MAX_GROWTH_FACTOR)
+            # If the last admissions have added no rate, the link may be slower than declared.
+            if self._waiters and _MIN_PLATEAU_LOAD < load < _MIN_GAIN * self._queued_load:
+                factor = _MIN_GAIN
             limit = math.ceil(factor * self._active_count)
+        self._queued_load = load * bool(self._waiters)
         self._limit = max(limit, _MIN_LIMIT, round(STEP_S / transfer_s))
         self._admit_waiters()
 
