@@ -175,9 +175,9 @@ class RevealSender(ABC):
         self._follow_deadline(state, start_s)
         return state
 
-    async def _send_data(self, transfer: Transfer, query: str) -> Signed[Receipt]:
+    async def _send_data(self, transfer: Transfer, query: str, may_resume: bool) -> Signed[Receipt]:
         """Upload to one node, and resume while each connection advances or is delayed."""
-        offset = 0
+        offset = (await self._fetch_state(transfer.name)).offset if may_resume else 0
         while True:
             try:
                 return await self._put_data(transfer, offset, query)
@@ -194,7 +194,6 @@ class RevealSender(ABC):
                     offset = 0
                 else:
                     raise
-            query = f"offset={offset}"
 
     async def _put_data(self, transfer: Transfer, offset: int, query: str) -> Signed[Receipt]:
         async def generate_body() -> AsyncIterator[Buffer]:
@@ -241,7 +240,7 @@ class RevealSender(ABC):
             return await self._transport.send_request(
                 transfer.name,
                 "PUT",
-                f"/v1/reveals?report_ms={report_ms}&{query}",
+                f"/v1/reveals?report_ms={report_ms}&offset={offset}&{query}",
                 Signed[Receipt],
                 read_body=read_body,
                 headers=headers,

@@ -224,8 +224,12 @@ class UploadAllowances:
         elapsed_ms, self._now_ms = max(0, now_ms - self._now_ms), now_ms
         self._deadline_ms, self._grace_ms, self._parameters = deadline_ms, tick.grace_ms, parameters
         self._has_log = tick.has_log
-        full_ms = self.link.measure_full_time_ms(elapsed_ms, tick.link_bytes_per_s, parameters)
         clocks = [clock for clock in self._open_clocks.values() if clock.wait_start_ms is None]
+        recent_ms = now_ms - parameters.storage_timeout_ms
+        advancing_count = sum(clock.size > 0 and clock.advanced_ms > recent_ms for clock in clocks)
+        full_ms = self.link.measure_full_time_ms(
+            elapsed_ms, tick.link_bytes_per_s, advancing_count, parameters
+        )
         if self.link.is_full:
             flow_count = len(clocks) + _COPY_FLOW_COUNT
             self._ms_per_byte = (

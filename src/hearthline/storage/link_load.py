@@ -11,11 +11,19 @@ FULL_LINK_SHARE = 0.8  # of the capacity
 _IDLE_LINK_SHARE = 0.6  # a full link counts as such until its rate falls below this share
 _RATE_WINDOW_MS = 500
 _MEASUREMENT_LIFETIME_MS = 15_000
-_HISTORY_LENGTH = 100  # ticks; probes on a full link take seconds
+_HISTORY_LENGTH = 200  # ticks; the sign of a bottleneck can take many seconds
+_SAMPLE_MS = 500
+_MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 4, 40
+_MAX_RATE_SPREAD = 1.12  # of a constant rate; random arrivals vary it far more
+_MIN_UPLOAD_SPREAD = 1.5
+_MIN_UPLOAD_COUNT = 12  # among fewer, one steady sender may set the rate
 
 
 class LinkLoad:
-    """The capacity is `storage_bytes_per_s`, or the rate at which probes have recently lagged."""
+    """The capacity is `storage_bytes_per_s`, or the lower rate at a recent sign of a bottleneck.
+
+    That is a lagging probe, or a rate that stays constant while the number of uploads changes.
+    """
 
     def __init__(self) -> None:
         self.is_full = False
@@ -24,6 +32,8 @@ class LinkLoad:
         self._received_size = 0  # since the last tick
         self._probed_ms = 0.0  # the further time for which those bytes fill a congested link
         self._measurement_ms = 0  # the time left until `capacity` is the declared one again
+        self._sample_size = self._sample_ms = 0
+        self._samples = deque[tuple[float, int]](maxlen=_MAX_SAMPLE_COUNT)  # rate and upload count
         self._history = deque[tuple[int, float]](maxlen=_HISTORY_LENGTH)  # since it was last full
 
     def record_bytes(self, size: int) -> None:
@@ -31,18 +41,20 @@ class LinkLoad:
         self._received_size += size
 
     def measure_full_time_ms(
-        self, elapsed_ms: int, probe_bytes_per_s: float, parameters: Parameters
+        self, elapsed_ms: int, probe_bytes_per_s: float, upload_count: int, parameters: Parameters
     ) -> float:
         """Return for how much of `elapsed_ms` the link was full.
 
-        Once probes show a lower capacity, the result includes the time before they did.
+        Once a lower capacity shows, the result includes the earlier time at that rate.
         """
         if not elapsed_ms:
             return 0.0
         size, self._received_size = self._received_size, 0
         weight = math.exp(-elapsed_ms / _RATE_WINDOW_MS)
         self.bytes_per_s = weight * self.bytes_per_s + (1 - weight) * 1000 * size / elapsed_ms
-        self._update_capacity(elapsed_ms, probe_bytes_per_s, parameters.storage_bytes_per_s)
+        is_limited = self._detect_plateau(elapsed_ms, size, upload_count)
+        is_limited |= probe_bytes_per_s < math.inf
+        self._update_capacity(elapsed_ms, is_limited, parameters.storage_bytes_per_s)
         min_rate = self.capacity * (_IDLE_LINK_SHARE if self.is_full else FULL_LINK_SHARE)
         # A short probe can get `SLOWDOWN_FACTOR` times the rate of a long transfer.
         self._probed_ms += 1000 * SLOWDOWN_FACTOR * size / probe_bytes_per_s
@@ -59,10 +71,23 @@ class LinkLoad:
             self._history.append((elapsed_ms, self.bytes_per_s))
         return full_ms
 
-    def _update_capacity(self, elapsed_ms: int, probe_bytes_per_s: float, declared: int) -> None:
+    def _detect_plateau(self, elapsed_ms: int, size: int, upload_count: int) -> bool:
+        self._sample_size, self._sample_ms = self._sample_size + size, self._sample_ms + elapsed_ms
+        if self._sample_ms < _SAMPLE_MS:
+            return False
+        samples = self._samples
+        samples.append((self._sample_size / self._sample_ms, upload_count))
+        self._sample_size = self._sample_ms = 0
+        while max(samples)[0] > _MAX_RATE_SPREAD * min(samples)[0]:
+            samples.popleft()
+        counts = [count for _, count in samples]
+        min_count = max(_MIN_UPLOAD_COUNT, _MIN_UPLOAD_SPREAD * min(counts))
+        return len(samples) >= _MIN_SAMPLE_COUNT and max(counts) >= min_count
+
+    def _update_capacity(self, elapsed_ms: int, is_limited: bool, declared: int) -> None:
         capacity = self.capacity if self._measurement_ms > elapsed_ms else 0.0
         self._measurement_ms = max(0, self._measurement_ms - elapsed_ms)
-        if probe_bytes_per_s < math.inf and SLOWDOWN_FACTOR * self.bytes_per_s >= declared:
+        if is_limited and SLOWDOWN_FACTOR * self.bytes_per_s >= declared:
             self._measurement_ms = _MEASUREMENT_LIFETIME_MS
         is_measured = self._measurement_ms > 0
         self.capacity = min(declared, max(capacity, self.bytes_per_s)) if is_measured else declared
