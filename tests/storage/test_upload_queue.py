@@ -69,6 +69,23 @@ async def test_slow_upload_keeps_its_start_when_its_node_fails(cluster, action):
     assert (header.reveal_count, header.extension_ms) == (1, 0)
 
 
+async def test_further_transfer_to_a_node_resumes_at_its_offset(single_node_cluster):
+    cluster = single_node_cluster
+    (item,) = await cluster.open_reveal_window(storage_timeout_ms=600_000)
+    split_upload, sizes = cluster.client.split_upload, []
+
+    async def stall_first_body(data):
+        sizes.append(len(data))
+        async for chunk in split_upload(data[: 150_000 if len(sizes) == 1 else None]):
+            yield chunk
+        if len(sizes) == 1:
+            await asyncio.Future()
+
+    cluster.client.split_upload = stall_first_body
+    await cluster.upload_reveals([item])
+    assert sizes == [len(item.data), len(item.data) - 150_000]
+
+
 @pytest.mark.parametrize("is_forged", [False, True])
 async def test_proof_of_a_healthy_node_or_a_forged_one_gains_no_time(cluster, is_forged):
     first, second = await cluster.open_reveal_window(

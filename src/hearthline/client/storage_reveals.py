@@ -98,15 +98,11 @@ class RevealUpload(RevealSender):
     def _start_transfer(self) -> None:
         transfer = Transfer(self._names[0])
         self._names.rotate(-1)
-        for task, other in list(self._transfers.items()):
-            if other.name != transfer.name:
-                continue
-            if self._is_irreplaceable(other):
-                if transfer.start_s < self._deadline_s + ABANDON_TIMEOUT_S:
-                    return  # a late copy would only add to the node's load
-            elif not other.is_complete:  # its successor resumes on a new connection
-                cancel_task(task)
-                del self._transfers[task]
+        if transfer.start_s < self._deadline_s + ABANDON_TIMEOUT_S and any(
+            other.name == transfer.name and self._is_irreplaceable(other)
+            for other in self._transfers.values()
+        ):
+            return  # a late copy would only add to the node's load
         self._record_event(transfer.name, "started")
         self._report_node(transfer.name)
         is_duplicate = any(other.is_complete for other in self._transfers.values())
