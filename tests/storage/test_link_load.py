@@ -34,3 +34,10 @@ def test_senders_that_set_their_own_rates_fill_no_link(seed):
         uploads += [(0.003 * 10 ** rng.random(), 0.2) for _ in range(4) if rng.random() < 0.4]
         ticks.append((sum(share for share, _ in uploads), len(uploads)))
     assert measure_full_time_ms(ticks) == 0
+
+
+@pytest.mark.parametrize(("burst_count", "is_kept"), [(3, True), (50, False)])
+def test_only_a_lasting_higher_rate_refutes_a_capacity(burst_count, is_kept):
+    ticks = [(0.3, 10 + index // 5) for index in range(100)] + [(0.7, 5)] * burst_count
+    further_ms = measure_full_time_ms(ticks + [(0.3, 5)] * 300) - measure_full_time_ms(ticks)
+    assert further_ms == (30_000 if is_kept else 0)

@@ -73,7 +73,7 @@ class UploadAllowances:
         self._clocks: dict[UploadKey, _Clock] = {}  # of the latest round, until the seal
         self._open_clocks: dict[UploadKey, _Clock] = {}
         self._parameters = Parameters()
-        self._now_ms = self._deadline_ms = self._grace_ms = 0
+        self._now_ms = self._deadline_ms = self._grace_ms = self._sealed_number = 0
         self._has_log = True
         self._ms_per_byte = 0.0  # that an upload earns, by the latest tick with a full link
 
@@ -104,6 +104,9 @@ class UploadAllowances:
 
     def clear_uploads(self, round_number: int) -> None:
         """Forget the clocks of the rounds up to `round_number`, which are sealed."""
+        if round_number > self._sealed_number:
+            self._sealed_number = round_number
+            self.link.clear_capacity()
         for clocks in (self._clocks, self._open_clocks):
             for key in [key for key in clocks if key[0] <= round_number]:
                 del clocks[key]

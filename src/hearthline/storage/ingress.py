@@ -103,7 +103,7 @@ class Ingress:
         That includes one that has not begun: paused copies use the link until their socket buffers
         are full, and a connection that starts behind a queue stays slow.
         """
-        if not (remaining_s := self.priority_s):
+        if self._queue.has_waiters or not (remaining_s := self.priority_s):
             return False
         size = max(self._context.update_size, sum(body.remaining_size for body in self._bodies))
         return _SLOWDOWN_BY_COPIES * self._context.compute_transfer_s(size) > remaining_s
@@ -200,7 +200,7 @@ class Ingress:
         """Fit the number of concurrent bodies to the link, until cancelled."""
         context, link = self._context, self._heartbeats.planner.allowances.link
         while True:
-            capacity = min(link.capacity, context.parameters.storage_bytes_per_s)
+            capacity = min(link.recent_capacity, context.parameters.storage_bytes_per_s)
             is_congested = link.is_full and self._heartbeats.is_congested
             load = 1.0 if is_congested else self.get_rate() / capacity
             self._queue.adjust_limit(load, context.update_size / capacity)

@@ -10,7 +10,8 @@ FULL_LINK_SHARE = 0.8  # of the capacity
 
 _IDLE_LINK_SHARE = 0.6  # a full link counts as such until its rate falls below this share
 _RATE_WINDOW_MS = 500
-_MEASUREMENT_LIFETIME_MS = 15_000
+_RECENT_MS = 15_000
+_MAX_EXCESS_MS = 2000  # a burst from socket buffers is shorter, so a longer one refutes a capacity
 _HISTORY_LENGTH = 200  # ticks; the sign of a bottleneck can take many seconds
 _SAMPLE_MS = 500
 _MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 4, 40
@@ -20,7 +21,7 @@ _MIN_UPLOAD_COUNT = 12  # among fewer, one steady sender may set the rate
 
 
 class LinkLoad:
-    """The capacity is `storage_bytes_per_s`, or the lower rate at a recent sign of a bottleneck.
+    """The capacity is `storage_bytes_per_s`, or the lower rate at the latest sign of a bottleneck.
 
     That is a lagging probe, or a rate that stays constant while the number of uploads changes.
     """
@@ -28,13 +29,23 @@ class LinkLoad:
     def __init__(self) -> None:
         self.is_full = False
         self.bytes_per_s = 0.0  # a moving average
-        self.capacity = math.inf  # in bytes per second
+        self._capacity = self._measured_capacity = math.inf  # in bytes per second
         self._received_size = 0  # since the last tick
         self._probed_ms = 0.0  # the further time for which those bytes fill a congested link
-        self._measurement_ms = 0  # the time left until `capacity` is the declared one again
+        self._recent_ms = 0  # the time left for which the measurement is recent
+        self._excess_ms = 0  # for which the rate has been well above it
         self._sample_size = self._sample_ms = 0
         self._samples = deque[tuple[float, int]](maxlen=_MAX_SAMPLE_COUNT)  # rate and upload count
         self._history = deque[tuple[int, float]](maxlen=_HISTORY_LENGTH)  # since it was last full
+
+    @property
+    def recent_capacity(self) -> float:
+        """The measured bytes per second, or infinity once more uploads should test them again."""
+        return self._measured_capacity if self._recent_ms else math.inf
+
+    def clear_capacity(self) -> None:
+        """Assume the declared capacity again."""
+        self._measured_capacity = math.inf
 
     def record_bytes(self, size: int) -> None:
         """Note that `size` new and valid bytes have arrived."""
@@ -55,15 +66,15 @@ class LinkLoad:
         is_limited = self._detect_plateau(elapsed_ms, size, upload_count)
         is_limited |= probe_bytes_per_s < math.inf
         self._update_capacity(elapsed_ms, is_limited, parameters.storage_bytes_per_s)
-        min_rate = self.capacity * (_IDLE_LINK_SHARE if self.is_full else FULL_LINK_SHARE)
+        min_rate = self._capacity * (_IDLE_LINK_SHARE if self.is_full else FULL_LINK_SHARE)
         # A short probe can get `SLOWDOWN_FACTOR` times the rate of a long transfer.
         self._probed_ms += 1000 * SLOWDOWN_FACTOR * size / probe_bytes_per_s
         full_ms = min(elapsed_ms, self._probed_ms) * (probe_bytes_per_s < math.inf)
         self._probed_ms = min(self._probed_ms - full_ms, parameters.storage_timeout_ms)
         if self.bytes_per_s >= min_rate:
             full_ms = elapsed_ms
-            while self._history and self._history[-1][1] >= _IDLE_LINK_SHARE * self.capacity:
-                full_ms += self._history.pop()[0] * (self._measurement_ms > 0)
+            while self._history and self._history[-1][1] >= _IDLE_LINK_SHARE * self._capacity:
+                full_ms += self._history.pop()[0] * is_limited
         self.is_full = full_ms > 0
         if self.is_full:
             self._history.clear()
@@ -85,9 +96,11 @@ class LinkLoad:
         return len(samples) >= _MIN_SAMPLE_COUNT and max(counts) >= min_count
 
     def _update_capacity(self, elapsed_ms: int, is_limited: bool, declared: int) -> None:
-        capacity = self.capacity if self._measurement_ms > elapsed_ms else 0.0
-        self._measurement_ms = max(0, self._measurement_ms - elapsed_ms)
+        self._recent_ms = max(0, self._recent_ms - elapsed_ms)
+        is_exceeded = self.bytes_per_s * FULL_LINK_SHARE > self._measured_capacity
+        self._excess_ms = self._excess_ms + elapsed_ms if is_exceeded else 0
         if is_limited and SLOWDOWN_FACTOR * self.bytes_per_s >= declared:
-            self._measurement_ms = _MEASUREMENT_LIFETIME_MS
-        is_measured = self._measurement_ms > 0
-        self.capacity = min(declared, max(capacity, self.bytes_per_s)) if is_measured else declared
+            self._measured_capacity, self._recent_ms = self.bytes_per_s, _RECENT_MS
+        elif self._excess_ms > _MAX_EXCESS_MS:
+            self.clear_capacity()
+        self._capacity = min(declared, self._measured_capacity)

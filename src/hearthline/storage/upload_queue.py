@@ -30,6 +30,11 @@ class UploadQueue:
         self._queued_load = 0.0  # at the previous step, if bodies waited then
         self._waiters = deque[asyncio.Future[None]]()
 
+    @property
+    def has_waiters(self) -> bool:
+        """Whether the link is overloaded, so that pausing other transfers would gain nothing."""
+        return bool(self._waiters)
+
     @contextlib.asynccontextmanager
     async def admit_body(self, may_wait: bool) -> AsyncIterator[None]:
         """Count a body as active in the block. With `may_wait`, all earlier ones start first."""
