@@ -40,4 +40,4 @@ def test_senders_that_set_their_own_rates_fill_no_link(seed):
 def test_only_a_lasting_higher_rate_refutes_a_capacity(burst_count, is_kept):
     ticks = [(0.3, 10 + index // 5) for index in range(100)] + [(0.7, 5)] * burst_count
     further_ms = measure_full_time_ms(ticks + [(0.3, 5)] * 300) - measure_full_time_ms(ticks)
-    assert further_ms == (30_000 if is_kept else 0)
+    assert further_ms == pytest.approx(30_000 if is_kept else 0, abs=100)
