@@ -6,7 +6,7 @@ from msgspec.structs import replace
 from devtools.simulation import world
 from hearthline.protocol.entries import Batch, HeartbeatEntry, StorageStopped
 from hearthline.protocol.records import Phase
-from hearthline.protocol.rounds.windows import MIN_ALLOWANCE_LIMIT_MS
+from hearthline.protocol.rounds.delayed_reveals import MIN_ALLOWANCE_LIMIT_MS
 from tests.support.simulation import apply_entry
 from tests.support.windows import (
     COMMIT_DEADLINE_MS,

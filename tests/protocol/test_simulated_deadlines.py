@@ -12,8 +12,9 @@ from devtools.simulation.deadlines import (
     draw_faults,
     list_node_names,
 )
+from hearthline.protocol.rounds.delayed_reveals import MIN_ALLOWANCE_LIMIT_MS
 from hearthline.protocol.rounds.outages import merge_intervals
-from hearthline.protocol.rounds.windows import MAX_RETRY_PERIODS, MIN_ALLOWANCE_LIMIT_MS
+from hearthline.protocol.rounds.windows import MAX_RETRY_PERIODS
 from tests.support.simulation import fit_parameters
 
 WINDOW_MS, FAILOVER_MS = 20_000, 5000

@@ -3,7 +3,7 @@
 import pytest
 
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.rounds.windows import compute_allowance_limit_ms
+from hearthline.protocol.rounds.delayed_reveals import compute_allowance_limit_ms
 from hearthline.storage.allowances import UploadAllowances, UploadStart, UploadTick
 
 DEADLINE_MS, KEY, PARAMETERS = 60_000, (1, "worker"), Parameters()
@@ -136,6 +136,16 @@ def test_queued_upload_is_timely_if_its_own_time_fits(lead_ms, sending_ms, is_ti
     node.allowances.finish_wait(KEY, node.now_ms)
     node.run_until(node.now_ms + sending_ms, 1000)
     assert node.finish_upload() is is_timely
+
+
+@pytest.mark.parametrize("has_asked", [False, True], ids=["full-buffer", "queue"])
+def test_waits_of_repeated_requests_earn_no_allowance(has_asked):
+    node = Node(SEND_BY_MS)
+    while node.now_ms <= DEADLINE_MS + 100:
+        node.allowances.start_wait(KEY, node.now_ms, has_asked)
+        node.run_until(node.now_ms + 100)
+        node.allowances.record_progress(KEY, 1000, node.now_ms, is_buffer_full=True)
+    assert not node.allowances.list_pending_uploads()
 
 
 @pytest.mark.parametrize("is_buffer_full", [False, True])

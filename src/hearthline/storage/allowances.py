@@ -12,7 +12,8 @@ from typing import NamedTuple
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.entries import Interval
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.rounds.windows import compute_allowance_limit_ms, compute_retry_margin_ms
+from hearthline.protocol.rounds.delayed_reveals import compute_allowance_limit_ms
+from hearthline.protocol.rounds.windows import compute_retry_margin_ms
 from hearthline.storage.link_load import LinkLoad
 from hearthline.timing import ABANDON_TIMEOUT_S, REQUEST_TIMEOUT_S
 
@@ -113,10 +114,12 @@ class UploadAllowances:
 
     def start_wait(self, key: UploadKey, time_ms: int, has_asked: bool = False) -> None:
         """Stop the clock of `key`, whose sender cannot send until the node lets it."""
-        if clock := self._open_clocks.get(key):
+        clock = self._open_clocks.get(key)
+        # Keys that ask again and again could keep each other waiting on an idle link.
+        if clock and not (has_asked and clock.has_asked and not self.link.is_full):
             self._check_idle_time(clock, time_ms)
             clock.is_queued = has_asked
-            clock.has_asked |= has_asked and not clock.size
+            clock.has_asked |= has_asked
             if clock.wait_start_ms is None:
                 clock.wait_start_ms = max(time_ms, clock.advanced_ms)
 
@@ -146,7 +149,8 @@ class UploadAllowances:
         With `is_buffer_full`, the last of them had filled the socket, so a stall of this process
         has stopped the sender.
         """
-        if not (clock := self._open_clocks.get(key)):
+        if not (clock := self._open_clocks.get(key)) or (new_size := size - clock.size) <= 0:
+            self.cancel_wait(key)
             return
         if is_buffer_full and clock.wait_start_ms is None:
             stall_ms = arrival_ms - max(self._now_ms, clock.advanced_ms) - _MAX_TICK_GAP_MS
@@ -154,14 +158,13 @@ class UploadAllowances:
             clock.stall_ms = 0.0
         self.finish_wait(key, arrival_ms)
         self._check_idle_time(clock, arrival_ms)
-        if (new_size := size - clock.size) > 0:
-            self.link.record_bytes(new_size * (clock.is_checked or not self._has_log))
-            if arrival_ms - clock.advanced_ms > MIN_DELAY_MS:
-                clock.gap_ms = (clock.advanced_ms, arrival_ms)
-            clock.size, clock.advanced_ms = size, max(clock.advanced_ms, arrival_ms)
-            clock.earned_ms += new_size * self._ms_per_byte
-            clock.idle_ms = clock.stall_ms = 0.0
-            self._settle_time(clock)
+        self.link.record_bytes(new_size * (clock.is_checked or not self._has_log))
+        if arrival_ms - clock.advanced_ms > MIN_DELAY_MS:
+            clock.gap_ms = (clock.advanced_ms, arrival_ms)
+        clock.size, clock.advanced_ms = size, max(clock.advanced_ms, arrival_ms)
+        clock.earned_ms += new_size * self._ms_per_byte
+        clock.idle_ms = clock.stall_ms = 0.0
+        self._settle_time(clock)
 
     def record_cut(self, start_ms: int, end_ms: int) -> None:
         """Credit a cut of this node from a running log to the uploads that stopped with it."""

@@ -9,6 +9,7 @@ from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.entries import HeartbeatEntry, Interval
 from hearthline.protocol.parameters import Parameters, compute_write_quorum
 from hearthline.protocol.records import Deadlines, Extension, ExtensionCause, Phase, RoundOpening
+from hearthline.protocol.rounds.delayed_reveals import DelayedReveals, compute_allowance_limit_ms
 from hearthline.protocol.rounds.outages import find_outages, merge_intervals
 from hearthline.protocol.rounds.storage_health import (
     StorageHealth,
@@ -18,14 +19,6 @@ from hearthline.protocol.rounds.storage_health import (
 )
 
 MAX_RETRY_PERIODS = 4  # per window; a further outage adds only its own duration
-MIN_ALLOWANCE_LIMIT_MS = 300_000
-
-_ALLOWANCE_WINDOW_COUNT = 10
-
-
-def compute_allowance_limit_ms(parameters: Parameters) -> int:
-    """Return for how long past the reveal deadline an upload that storage delays may end."""
-    return max(MIN_ALLOWANCE_LIMIT_MS, _ALLOWANCE_WINDOW_COUNT * parameters.reveal_window_ms)
 
 
 def compute_retry_margin_ms(parameters: Parameters, window_ms: int) -> int:
@@ -75,8 +68,8 @@ class Windows:
         self._cut_ms = 0  # of the open window, for which stops have left no quorum
         self._cut_end_ms = 0  # of the latest long one that was over by the reveals' send-by time
         self._early_cuts: dict[str, list[Interval]] = {}  # the same, as each node reports them
-        self._latest_heartbeats: dict[str, HeartbeatEntry] = {}  # by `sent_ms`
-        self._resend_ms = 0  # the time left for the delayed reveals of a node that has lost them
+        margin_ms = compute_retry_margin_ms(self._parameters, self._parameters.reveal_window_ms)
+        self._delayed = DelayedReveals(storage, 2 * margin_ms)  # a dead node first looks busy
         opened_ms = self.deadlines.commit_deadline_ms - self._parameters.commit_window_ms
         self._start_phase(Phase.COMMIT, opened_ms)
 
@@ -111,7 +104,7 @@ class Windows:
             self._cut_ms = 0
         elif self._phase is Phase.REVEAL and end_ms < self.deadlines.send_by_ms:
             self._cut_ms, self._cut_end_ms = 0, end_ms
-        self._resend_ms = max(0, self._resend_ms - uptime_ms)
+        self._delayed.add_elapsed_time(uptime_ms)
         self._commit_drain_ms = max(0, self._commit_drain_ms - uptime_ms)
         overtime_ms = max(0, min(uptime_ms, end_ms - self._deadline_ms))
         self._drain_idle_ms = self._drain_idle_ms + overtime_ms if has_write_quorum else 0
@@ -139,12 +132,7 @@ class Windows:
         cut, cuts = entry.early_cut, self._early_cuts.get(name, [])
         if self._phase is Phase.REVEAL and cut and self._commit_close_ms < cut[1] <= now_ms:
             self._early_cuts[name] = merge_intervals([*cuts, cut])
-        if entry.has_lost_uploads and self._has_delayed_reveals(name):
-            age_ms = self._storage.nodes[name].heartbeat_age_ms
-            self._resend_ms = max(self._resend_ms, self._resend_timeout_ms - age_ms)
-        latest = self._latest_heartbeats.get(name)
-        if is_latest := latest is None or entry.sent_ms > latest.sent_ms or entry.has_lost_uploads:
-            self._latest_heartbeats[name] = entry
+        is_latest = self._delayed.process_heartbeat(entry)
         is_current = is_heartbeat_current(
             entry.acknowledged_ms, deadline_ms, now_ms, self._parameters
         )
@@ -249,7 +237,7 @@ class Windows:
         if not self.is_reveal_deadline_final or self._count_missing_nodes():
             return False
         has_timed_out = self._drain_idle_ms > self._parameters.drain_timeout_ms
-        is_resend_awaited = self._resend_ms and self._unrevealed_keys
+        is_resend_awaited = self._delayed.resend_ms and self._unrevealed_keys
         return not is_resend_awaited and (has_timed_out or not self.list_draining_nodes())
 
     def describe_missing_quorum(self) -> str | None:
@@ -285,11 +273,6 @@ class Windows:
         return compute_retry_margin_ms(self._parameters, self._window_ms)
 
     @property
-    def _resend_timeout_ms(self) -> int:
-        """For workers to leave a failed node, which they first take for a busy one."""
-        return 2 * self._margin_ms
-
-    @property
     def _is_cut_long(self) -> bool:
         """Whether it has lasted about `storage_timeout_ms`; its stops are logged after half."""
         return self._cut_ms > self._parameters.storage_timeout_ms // 2
@@ -316,13 +299,10 @@ class Windows:
 
     def _is_commit_drain_awaited(self) -> bool:
         """Return whether a live node has reported since the deadline that it still has commits."""
-        deadline_ms, timeout_ms = (
-            self.deadlines.commit_deadline_ms,
-            self._parameters.storage_timeout_ms,
-        )
+        deadline_ms = self.deadlines.commit_deadline_ms
         return self._commit_drain_ms > 0 and any(
             node.drained_ms <= deadline_ms < node.heartbeat_ms
-            and node.heartbeat_age_ms <= timeout_ms
+            and node.heartbeat_age_ms <= self._parameters.storage_timeout_ms
             for node in self._storage.nodes.values()
         )
 
@@ -338,26 +318,14 @@ class Windows:
 
     def _has_delayed_uploads(self) -> bool:
         """Return whether a live node still receives an upload within its allowance."""
-        return self._phase is not Phase.COMMIT and any(
-            entry.has_delayed_uploads
-            and name in self._storage.nodes
-            and self._storage.nodes[name].heartbeat_age_ms <= self._parameters.storage_timeout_ms
-            and not self._is_drained(name)
-            for name, entry in self._latest_heartbeats.items()
-        )
-
-    def _has_delayed_reveals(self, name: str) -> bool:
-        """Return whether the workers of `name` would need time past the deadline if it failed."""
-        entry = self._latest_heartbeats.get(name)
-        return entry is not None and (entry.has_delayed_uploads or entry.has_delayed_reveals)
+        names = self._storage.nodes.keys() & self._delayed.list_receiving_nodes()
+        return bool(names) and not all(map(self._is_drained, names - self._get_down_nodes()))
 
     def _is_gone(self, name: str) -> bool:
         """Return whether `name` has taken no connection since the deadline, and no worker waits."""
-        node, timeout_ms = (
-            self._storage.nodes[name],
-            compute_connection_timeout_ms(self._parameters),
-        )
-        timeout_ms = self._resend_timeout_ms if self._has_delayed_reveals(name) else timeout_ms
+        node = self._storage.nodes[name]
+        timeout_ms = compute_connection_timeout_ms(self._parameters)
+        timeout_ms = self._delayed.timeout_ms if self._delayed.has_reveals(name) else timeout_ms
         is_stopped = node.is_stopped and node.probed_ms >= self._deadline_ms
         return self._are_stops_credible and is_stopped and node.heartbeat_age_ms > timeout_ms
 
@@ -404,7 +372,9 @@ class Windows:
         """Return the interruption of a node that has lost whatever it has not logged."""
         start_ms = self._storage.nodes[name].heartbeat_ms
         start_ms = min(now_ms, start_ms + compute_heartbeat_lag_ms(self._parameters))
-        may_resend = self._has_delayed_reveals(name) and now_ms - start_ms < self._resend_timeout_ms
+        may_resend = (
+            self._delayed.has_reveals(name) and now_ms - start_ms < self._delayed.timeout_ms
+        )
         if not (self._is_drained(name) or may_resend):
             start_ms = min(start_ms, self._deadline_ms)
         return start_ms, now_ms
