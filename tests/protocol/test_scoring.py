@@ -1,5 +1,7 @@
 """The pure scoring rules: capacity, evidence, credit, rewards and the reference."""
 
+from types import SimpleNamespace
+
 import numpy as np
 import pytest
 from hypothesis import given
@@ -8,8 +10,16 @@ from msgspec.structs import replace
 
 from hearthline.compat.v4 import rules as frozen_rules
 from hearthline.protocol.arithmetic.merge import MAX_WEIGHT
+from hearthline.protocol.committees.agreement import agree_on_measurements
 from hearthline.protocol.committees.costs import PRODUCT_TOKEN_COUNT
-from hearthline.protocol.committees.records import AuditResult, AuditTarget, Evidence
+from hearthline.protocol.committees.messages import encode_rows
+from hearthline.protocol.committees.records import (
+    Answers,
+    AuditResult,
+    AuditTarget,
+    Evidence,
+    LeafEvidence,
+)
 from hearthline.protocol.crypto import Signed, hash_tagged
 from hearthline.protocol.genesis import BlobRef, DataSegment, ModelSpec
 from hearthline.protocol.messages import Commit
@@ -113,7 +123,9 @@ def compute_rewards(opening, rules, credits):
     return compute_worker_rewards(opening, rules, [PayInput(item, 64) for item in credits]).pending
 
 
-def advance_reference(measurements, audits=(), opening=OPENING, sequence_count=64, audited_round=1):
+def advance_reference(
+    measurements, audits=(), opening=OPENING, sequence_count=64, audited_round=1, evidence=None
+):
     """Return the next reference. `measurements` and `audits` map from worker keys."""
     verdicts = {
         key: ReplayVerdict.PASSED if is_passed else ReplayVerdict.FAILED
@@ -151,7 +163,7 @@ def advance_reference(measurements, audits=(), opening=OPENING, sequence_count=6
             for key, is_passed in dict(audits).items()
         ],
         transfers=[],
-        evidence=Evidence(),
+        evidence=evidence or Evidence(),
     )
     return compute_next_reference(body)
 
@@ -393,6 +405,29 @@ def test_limits_admit_honest_updates_of_a_changed_procedure(factor):
         opening = build_opening(replace(PARAMETERS, training=training), reference)
         assert score_update(changed, rules=compute_rules(SPEC, opening, 50)).deferral_reason is None
         reference = advance_reference({"reference": changed}, opening=opening)
+
+
+@pytest.mark.parametrize("honest_count", [0, 1, 3])
+def test_one_replayed_key_does_not_move_the_reference_with_false_row_gains(honest_count):
+    false_row = TYPICAL._replace(excess=-(10**12), spread=10**12)
+    rows = {"false": false_row} | {f"honest-{index}": TYPICAL for index in range(honest_count)}
+    reference = advance_reference(rows, dict.fromkeys(rows, True))
+    assert (reference.excess, reference.spread) == (REFERENCE.excess, REFERENCE.spread)
+
+
+@pytest.mark.parametrize(("honest_count", "is_followed"), [(0, True), (1, False)])
+def test_reference_follows_only_a_divergence_of_most_scorers(honest_count, is_followed):
+    rows = [TYPICAL._replace(divergence=0), *[TYPICAL] * honest_count]
+    bodies = (SimpleNamespace(values=encode_rows([(*row, 0, 0)])) for row in rows)
+    answers = Answers(2, tuple(Signed(body, "", "") for body in bodies))
+    evidence = Evidence(leaves=(LeafEvidence((0,), answers),))
+    reference = advance_reference({"reference": rows[0]}, evidence=evidence)
+    assert (reference.divergence < REFERENCE.divergence) == is_followed
+
+
+def test_impossible_divergence_is_not_the_lower_median_of_two():
+    reports = [np.array([row]) for row in (TYPICAL, TYPICAL._replace(divergence=-(2**53)))]
+    assert agree_on_measurements(RULES, reports).tolist() == [list(TYPICAL)]
 
 
 def test_reference_follows_only_reference_workers_while_they_work():

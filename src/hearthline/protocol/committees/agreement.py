@@ -18,7 +18,7 @@ from hearthline.protocol.committees.records import Answers
 from hearthline.protocol.committees.registry import OpenTask
 from hearthline.protocol.committees.votes import Row, VoteResult, build_comparator
 from hearthline.protocol.crypto import Digest, Signed
-from hearthline.protocol.scoring.measurements import ScoringRules
+from hearthline.protocol.scoring.measurements import DIVERGENCE_COLUMN, ScoringRules
 
 Rows = NDArray[np.int64]
 
@@ -29,6 +29,14 @@ def compute_medians(reports: Iterable[Rows]) -> Rows:
     values.sort(axis=0)
     medians: Rows = values[(len(values) - 1) // 2]
     return medians
+
+
+def agree_on_measurements(rules: ScoringRules, reports: Iterable[Rows]) -> Rows:
+    """Return the lower medians. An impossible divergence counts as the largest, not the least."""
+    values = np.array(list(reports), np.int64)
+    divergences = values[:, :, DIVERGENCE_COLUMN]
+    divergences[divergences < -rules.tolerance.divergence] = rules.divergence_ceiling
+    return compute_medians(values)
 
 
 def build_exact_tolerance(rules: ScoringRules) -> Row:
@@ -160,7 +168,8 @@ class Agreement(OpenTask):
         """Close the task and return the agreed measurements."""
         self.close_task()
         self.counted = [item for item in self.reports if item not in self.registry.suspended]
-        medians = compute_medians(self.reports[item][:, : self._width] for item in self.counted)
+        reports = (self.reports[item][:, : self._width] for item in self.counted)
+        medians = agree_on_measurements(self._context.rules, reports)
         for row_index, (_, row) in self._overrides.items():
             medians[row_index] = row
         return medians

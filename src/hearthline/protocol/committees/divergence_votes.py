@@ -10,7 +10,7 @@ from collections.abc import Mapping
 from dataclasses import dataclass
 
 from hearthline.protocol.committees.context import AttemptContext, build_update_event
-from hearthline.protocol.committees.leaves import DIVERGENCE_COLUMN, Leaf, MeasuredUpdate
+from hearthline.protocol.committees.leaves import Leaf, MeasuredUpdate
 from hearthline.protocol.committees.records import RepeatEvidence
 from hearthline.protocol.committees.registry import Penalty
 from hearthline.protocol.committees.tasks import MeasureTask
@@ -21,7 +21,7 @@ from hearthline.protocol.committees.votes import (
     build_comparator,
     open_majority_vote,
 )
-from hearthline.protocol.scoring.measurements import ScoringRules
+from hearthline.protocol.scoring.measurements import DIVERGENCE_COLUMN, ScoringRules
 
 
 def list_dissenters(rules: ScoringRules, divergences: Mapping[int, int], median: int) -> set[int]:

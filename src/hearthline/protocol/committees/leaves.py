@@ -6,7 +6,7 @@ from collections.abc import Collection
 
 import msgspec
 
-from hearthline.protocol.committees.agreement import Agreement, Rows, compute_medians
+from hearthline.protocol.committees.agreement import Agreement, Rows, agree_on_measurements
 from hearthline.protocol.committees.context import (
     AttemptContext,
     RevealedUpdate,
@@ -22,10 +22,9 @@ from hearthline.protocol.committees.row_repeats import ROW_CHECK_WIDTH, FailedRo
 from hearthline.protocol.committees.tasks import ScoreTask, UpdateRevealed
 from hearthline.protocol.committees.votes import build_comparator
 from hearthline.protocol.crypto import Digest
-from hearthline.protocol.scoring.measurements import Measurement
+from hearthline.protocol.scoring.measurements import DIVERGENCE_COLUMN, Measurement
 
 MEASUREMENT_WIDTH = len(Measurement._fields)
-DIVERGENCE_COLUMN = Measurement._fields.index("divergence")
 
 
 class MeasuredUpdate(msgspec.Struct, frozen=True, gc=False):
@@ -131,8 +130,8 @@ class Leaf(Agreement):
         if (count := len(self.reports) - len(reporters)) == self._estimated_count:
             return []
         self._estimated_count = count
-        medians = compute_medians(self.reports[item][:, :MEASUREMENT_WIDTH] for item in reporters)
-        return self._build_results(medians)
+        reports = (self.reports[item][:, :MEASUREMENT_WIDTH] for item in reporters)
+        return self._build_results(agree_on_measurements(self._context.rules, reports))
 
     def get_input_digest(self, validator: int) -> Digest | None:
         """Return the input digest, which covers `validator`'s own check seeds."""

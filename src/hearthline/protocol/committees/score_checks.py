@@ -5,7 +5,12 @@ from collections.abc import Callable, Collection, Iterator, Mapping, Sequence
 
 import numpy as np
 
-from hearthline.protocol.committees.agreement import Rows, build_exact_tolerance, compute_medians
+from hearthline.protocol.committees.agreement import (
+    Rows,
+    agree_on_measurements,
+    build_exact_tolerance,
+    compute_medians,
+)
 from hearthline.protocol.committees.answer_checks import (
     AnswerChecker,
     InvalidEvidenceError,
@@ -16,7 +21,7 @@ from hearthline.protocol.committees.answer_checks import (
 from hearthline.protocol.committees.context import RevealedUpdate, build_update_event
 from hearthline.protocol.committees.divergence_votes import list_dissenters, list_outvoted
 from hearthline.protocol.committees.input_digests import compute_updates_digest
-from hearthline.protocol.committees.leaves import DIVERGENCE_COLUMN, MEASUREMENT_WIDTH
+from hearthline.protocol.committees.leaves import MEASUREMENT_WIDTH
 from hearthline.protocol.committees.lock import compute_quorum, decide_lock
 from hearthline.protocol.committees.pay import SignedAnswer
 from hearthline.protocol.committees.records import (
@@ -34,7 +39,7 @@ from hearthline.protocol.committees.tasks import MeasureTask, RowTask, ScoreTask
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.genesis import BlobRef, ModelSpec
 from hearthline.protocol.records import RoundRecord
-from hearthline.protocol.scoring.measurements import Measurement
+from hearthline.protocol.scoring.measurements import DIVERGENCE_COLUMN, Measurement
 from hearthline.protocol.shards import Shard, derive_shard_seed
 
 
@@ -245,7 +250,10 @@ class ScoreChecker(AnswerChecker):
         require_evidence(reports, "no validator signed")
         measurements = np.array([rows[:, :MEASUREMENT_WIDTH] for rows in reports.values()])
         checks = {scorer: rows[:, MEASUREMENT_WIDTH:] for scorer, rows in reports.items()}
-        medians, overrides = compute_medians(measurements).tolist(), self._list_overrides(leaf)
+        agreed = agree_on_measurements(self._rules, measurements)
+        if self._body.opening.protocol_version < 6:  # which counted impossible divergences
+            agreed = compute_medians(measurements)
+        medians, overrides = agreed.tolist(), self._list_overrides(leaf)
         do_match = (np.ptp(measurements, axis=0) <= build_exact_tolerance(self._rules)).all(axis=1)
         conflicts = (
             f"the reports on update {index} conflict"

@@ -35,6 +35,9 @@ class Measurement(NamedTuple):
     spread: int = 0  # standard deviation of the declared gains, from their absolute deviations
 
 
+DIVERGENCE_COLUMN = Measurement._fields.index("divergence")
+
+
 class RowCheck(NamedTuple):
     """One member's recomputation of the declared gains that its secret seed selects."""
 

@@ -1,23 +1,29 @@
 """The moving average of honest updates' measurements, which sets each round's limits."""
 
+from collections.abc import Iterable, Iterator
 from math import isqrt
 from statistics import median_high, median_low
 
 from msgspec.structs import replace
 
-from hearthline.protocol.records import RoundBody, RoundOpening, UpdateResult
+from hearthline.protocol.committees.messages import view_rows
+from hearthline.protocol.records import RoundBody, RoundOpening
 from hearthline.protocol.scoring.decisions import ReplayVerdict
 from hearthline.protocol.scoring.measurements import (
     CEILING_FACTOR,
+    DIVERGENCE_COLUMN,
     NORM_LIMIT_PERCENT,
     Measurement,
     Reference,
+    RowCheck,
 )
 from hearthline.protocol.training.procedure import TrainingProcedure
 
 Sample = tuple[Measurement, int]  # of an honest update, with its sequence count
 
 _MAX_RELAXATION = 100
+_MAX_DECAY = 2.4  # of the rate in one round: the last halves it, and the step search takes 15%
+_MIN_DECLARER_COUNT = 3  # with fewer keys, one of them could set the median
 
 
 def compute_path_length(procedure: TrainingProcedure) -> float:
@@ -27,6 +33,19 @@ def compute_path_length(procedure: TrainingProcedure) -> float:
 
 def relax_reference(reference: Reference, procedure: TrainingProcedure) -> Reference:
     """Return a reference whose limits admit honest updates of a changed `procedure`.
+
+    One round of the schedule's decay needs no wider limits, since updates keep their size.
+    """
+    path_length = compute_path_length(procedure)
+    is_decay = path_length < reference.path_length <= _MAX_DECAY * path_length
+    is_same_shard = reference.sequence_count <= procedure.shard_sequence_count
+    if is_decay and is_same_shard and procedure.update_scale != 1:
+        return reference
+    return widen_limits(reference, procedure)
+
+
+def widen_limits(reference: Reference, procedure: TrainingProcedure) -> Reference:
+    """Return `reference`, relaxed by the factor by which `procedure` changes its path length.
 
     A longer path forgets more of each row. A shorter one corrects less of its own overshoot.
     """
@@ -43,21 +62,22 @@ def has_unmeasured_data(opening: RoundOpening) -> bool:
     return len(opening.data) - 1 > opening.reference.added_segment_count
 
 
-def _select_samples(body: RoundBody, updates: list[UpdateResult]) -> list[Sample]:
+def list_samples(body: RoundBody, indexes: Iterable[int]) -> list[Sample]:
+    """Return the samples of the measured updates among `indexes`."""
+    updates = map(body.updates.__getitem__, indexes)
     return [
-        (update.measurement, update.commit.body.sequence_count)
-        for update in updates
-        if update.is_screened
-        and update.measurement is not None
-        and 0 < update.measurement.norm <= body.challenge.rules.max_update_norm
-        and not update.has_false_row
+        (item.measurement, item.commit.body.sequence_count) for item in updates if item.measurement
     ]
+
+
+def _select_longer_half(samples: list[Sample]) -> tuple[list[Measurement], int]:
+    sequence_count = median_high(count for _, count in samples)
+    return [row for row, count in samples if count >= sequence_count], sequence_count
 
 
 def summarize_samples(reference: Reference, samples: list[Sample]) -> Reference:
     """Return `reference` with the typical values of the longer half of `samples`."""
-    sequence_count = median_high(count for _, count in samples)
-    rows = [row for row, count in samples if count >= sequence_count]
+    rows, sequence_count = _select_longer_half(samples)
     return replace(
         reference,
         max_update_norm=median_high(row.norm for row in rows) * NORM_LIMIT_PERCENT // 100 + 1,
@@ -70,31 +90,62 @@ def summarize_samples(reference: Reference, samples: list[Sample]) -> Reference:
     )
 
 
-def compute_next_reference(body: RoundBody) -> Reference:
-    """Return the reference for the round after `body`.
+def select_reference_updates(body: RoundBody) -> list[int]:
+    """Return the indexes of the updates that the reference follows.
 
-    Without reference workers, it follows updates of typical length whose own replay has passed. A
+    Without reference workers, those are updates of typical length whose own replay has passed. A
     key that passed an audit of an earlier update can still choose this one freely.
     """
+    rules, keys = body.challenge.rules, set(body.opening.parameters.reference_workers)
+    references, reproduced = [], []
+    for index, update in enumerate(body.updates):
+        row = update.measurement if update.is_screened and not update.has_false_row else None
+        if row is None or not 0 < row.norm <= rules.max_update_norm:
+            continue
+        if update.commit.key in keys and update.replay is not ReplayVerdict.FAILED:
+            references.append(index)
+        is_typical = update.commit.body.sequence_count >= rules.reference_sequence_count
+        if is_typical and update.replay in (ReplayVerdict.PASSED, ReplayVerdict.CONFIRMED):
+            reproduced.append(index)
+    return references or reproduced
+
+
+def _find_contested_updates(body: RoundBody, indexes: set[int]) -> Iterator[int]:
+    """Yield those of `indexes` with whose divergence at most half of the scorers agree."""
+    tolerance = body.challenge.rules.tolerance.divergence
+    for leaf in body.evidence.leaves:
+        if indexes.isdisjoint(leaf.update_indexes):
+            continue
+        shape = (len(leaf.update_indexes), len(Measurement._fields) + len(RowCheck._fields))
+        reports = [view_rows(report.body.values, shape) for report in leaf.answers.reports]
+        for row_index, index in enumerate(leaf.update_indexes):
+            if index in indexes and (agreed := body.updates[index].measurement):
+                values = (
+                    rows[row_index, DIVERGENCE_COLUMN] for rows in reports if rows is not None
+                )
+                count = sum(abs(int(value) - agreed.divergence) <= tolerance for value in values)
+                if 2 * count <= len(reports):
+                    yield index
+
+
+def compute_next_reference(body: RoundBody, indexes: list[int] | None = None) -> Reference:
+    """Return the reference for the round after `body`, whose `select_reference_updates` is `indexes`."""
     reference = body.opening.reference
-    if not any(update.measurement for update in body.updates):
-        return reference
-    replayed = [item for item in body.updates if item.replay]
-    failed = {item.commit.key for item in replayed if item.replay is ReplayVerdict.FAILED}
-    reproduced = [
-        item
-        for item in replayed
-        if item.replay in (ReplayVerdict.PASSED, ReplayVerdict.CONFIRMED)
-        and item.commit.body.sequence_count >= body.challenge.rules.reference_sequence_count
-    ]
-    keys = set(body.opening.parameters.reference_workers) - failed
-    references = [item for item in body.updates if item.is_screened and item.commit.key in keys]
-    samples = _select_samples(body, references) or _select_samples(body, reproduced)
-    if not samples:
-        return replace(reference, stale_round_count=reference.stale_round_count + 1)
-    latest = summarize_samples(reference, samples)
+    if not (indexes := select_reference_updates(body) if indexes is None else indexes):
+        is_scored = any(update.measurement for update in body.updates)
+        return replace(reference, stale_round_count=reference.stale_round_count + is_scored)
+    latest = summarize_samples(reference, samples := list_samples(body, indexes))
+    if body.updates[indexes[0]].commit.key not in body.opening.parameters.reference_workers:
+        # A replay covers an update's values, but not the row gains that its worker declares.
+        rows, _ = _select_longer_half(samples)
+        latest = replace(latest, spread=median_high(row.spread for row in rows))
+        if len(rows) < _MIN_DECLARER_COUNT:
+            latest = replace(latest, excess=reference.excess, spread=reference.spread)
+    divergence = reference.divergence
+    if agreed := set(indexes).difference(_find_contested_updates(body, set(indexes))):
+        divergence = summarize_samples(reference, list_samples(body, agreed)).divergence
+        divergence = min(divergence, CEILING_FACTOR * body.challenge.rules.max_divergence)
     gain = min(2 * reference.gain + 2, max(reference.gain // 4, latest.gain))
-    divergence = min(latest.divergence, CEILING_FACTOR * body.challenge.rules.max_divergence)
     return replace(
         latest,
         added_segment_count=len(body.opening.data[1:]),
