@@ -6,7 +6,7 @@ from collections import Counter, defaultdict
 
 from benchmarks.independent import wire
 from benchmarks.independent.behaviors import BEHAVIORS, HONEST
-from benchmarks.independent.pay_checks import price_updates
+from benchmarks.independent.pay_checks import find_full_credit, price_updates
 
 SUMMARY_FIELDS = ("number", "first_round", "last_round", "total_amount", "payment_count")
 SUMMARY_FIELDS += ("carried_amount", "is_paid", "root")
@@ -163,10 +163,11 @@ def check_refunds(history):
         body, opening = record["body"], record["body"]["opening"]
         reward = opening["parameters"]["round_reward"]
         reward -= reward * opening["parameters"]["validator_percent"] // 100
+        full_credit = find_full_credit(body)
         for update in body["updates"]:
             count = update["commit"]["body"]["sequence_count"]
             credit = update["credit"] * max(1, opening["procedure"]["shard_sequence_count"] / count)
-            amount = reward * credit / max(1, body["challenge"]["rules"]["full_reward_credit"])
+            amount = reward * credit / full_credit
             amount -= update["reward"] + update["deferred_reward"]
             shortfalls[update["commit"]["key"]] += amount
         for transfer in (item for item in body["transfers"] if item["refunded"]):

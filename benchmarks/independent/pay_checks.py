@@ -161,6 +161,25 @@ def list_paid_credits(body):
     ]
 
 
+def find_full_credit(body):
+    """Return the credit of `full_reward_worker_count` typical updates."""
+    rules = body["challenge"]["rules"]
+    paid = [
+        item
+        for item in body["updates"]
+        if item["credit"]
+        and not item["deferral_reason"]
+        and item["commit"]["body"]["sequence_count"] >= rules["reference_sequence_count"]
+    ]
+    full_credit, averaged = rules["full_reward_credit"], rules["reference_credit"]
+    references = [item["credit"] for item in paid if item["standing"] == "reference"]
+    if references and averaged:
+        low, high = sorted((statistics.median_high(references), averaged))
+        typical = min(high, max(low, statistics.median_high(item["credit"] for item in paid)))
+        full_credit = full_credit // averaged * typical
+    return max(1, full_credit)
+
+
 def price_updates(body, excluded_keys=()):
     """Return each update's amount. All have one rate, unless suspect ones exceed their limit.
 
@@ -169,7 +188,7 @@ def price_updates(body, excluded_keys=()):
     opening, updates = body["opening"], body["updates"]
     budget = opening["parameters"]["round_reward"]
     budget -= budget * opening["parameters"]["validator_percent"] // 100
-    full_credit = max(1, body["challenge"]["rules"]["full_reward_credit"])
+    full_credit = find_full_credit(body)
     rows = [
         (is_suspect(update), 0 if update["commit"]["key"] in excluded_keys else credit)
         for update, credit in zip(updates, list_paid_credits(body), strict=True)

@@ -10,7 +10,7 @@ from hearthline.protocol.ledger import unaudited_claims
 from hearthline.protocol.ledger.suspects import FLOOD_THRESHOLD
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import RoundBody, RoundRecord
-from hearthline.protocol.scoring.rewards import list_pay_inputs
+from hearthline.protocol.scoring.rewards import compute_full_reward_credit, list_pay_inputs
 
 
 class PayState(NamedTuple):
@@ -62,13 +62,14 @@ def _check_rates(body: RoundBody, cost: int) -> None:
     worker_cost = sum(item.reward + item.deferred_reward for item in body.updates)
     is_limited = worker_cost + margin >= reward or cost + margin >= opening.reward_budget
     amounts: dict[tuple[int, bool], int] = {}
+    full_credit = compute_full_reward_credit(body.challenge.rules, list_pay_inputs(body.updates))
     for update, pay in zip(body.updates, list_pay_inputs(body.updates), strict=True):
         if pay.sequence_count >= opening.procedure.shard_sequence_count:
             amount = update.reward + update.deferred_reward
             is_flood = pay.is_suspect and opening.get_max_suspect_percent() < 100
             expected = amounts.setdefault((pay.credit, is_flood), amount)
             if not is_limited:
-                expected = reward * pay.credit // max(1, body.challenge.rules.full_reward_credit)
+                expected = reward * pay.credit // max(1, full_credit)
             assert amount == expected, f"credit {pay.credit} earns {amount}, expected {expected}"
 
 

@@ -1,4 +1,4 @@
-# The learning rate's decay relaxes screening (open)
+# The learning rate's decay relaxes screening
 
 - **Found by:** bench's checker, in three rounds of `benchmarks/scenarios/storm.toml` (stand-in model, shards of 16 sequences, 20,000 workers, 400 validators).
 - **How it showed:** In round 3, 36 of 104 `buried-poison` updates got pending pay. Three had the label `poisoner`, which is a `P6/attacker-paid` violation;
@@ -7,10 +7,10 @@
   1,200, 1,248 and 721, which is 1,298 / 1.8. `relax_reference` then multiplies the reference's divergence by 1.8 and divides its excess by 1.8,
   although `update_scale` keeps the size of an update constant. For `max_rounds` of 4 or more, the decay's factor is 2 in the last round, and at most 1.5 before.
   Release 0.4.0 has the same decay and the same function.
-- **Fix:** None. It would change a protocol rule. [The relaxation](../shard-binding.md) protects honest updates after an operator changes the procedure.
-- **Test:** Expected to fail:
-  `tests/bench/test_open_scoring_bugs.py::test_last_round_defers_poison_above_the_divergence_limit_without_rate_decay`.
-  With four pool secrets, 6 to 8 of its 128 poisoned updates exceeded the unrelaxed limit and were paid. With `max_rounds = 0`, it passes.
+- **Fix:** A path that is shorter by at most 2.4 times, with the same shard and scaled updates, relaxes nothing. That covers one round of decay and the step search.
+  [The relaxation](../shard-binding.md) still protects honest updates after a larger change, after rounds without a reference, and where `update_rms` is 0.
+- **Not built:** Relaxing only for the operator's changes. The reference would need a second path length, and a new `max_rounds` can still cut the rate tenfold in one round.
+- **Test:** `tests/bench/test_rate_decay.py`. Before the fix, with four pool secrets, 6 to 8 of its 128 poisoned updates exceeded the unrelaxed limit and were paid.
 
 Updates with pending pay in that storm, of 103 or 104 each:
 

@@ -1,6 +1,5 @@
 """Promises about scores that do not hold yet."""
 
-
 import numpy as np
 import pytest
 

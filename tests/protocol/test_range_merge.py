@@ -18,8 +18,10 @@ from hearthline.protocol.committees.entries import (
     SumEntry,
 )
 from hearthline.protocol.committees.leaves import Leaf
+from hearthline.protocol.committees.sums import Sum
 from hearthline.protocol.entries import HeartbeatEntry, RevealEntry, StorageStopped
 from hearthline.scheduler.hedging import BackupPlanner
+from hearthline.scheduler.late_sums import count_assignees
 from tests.support.committees import (
     finish_round,
     hold_entries,
@@ -191,6 +193,23 @@ def test_idle_batches_and_plans_do_not_examine_every_open_leaf(monkeypatch):
     unlocked_count = pool.machine.committees.attempt.waves.unlocked_count
     assert unlocked_count >= 20 and counts["advance_leaf"] == 0
     assert counts["count_backups"] <= 3 * unlocked_count  # in 20 plans
+
+
+def test_sum_is_not_split_before_its_timeout_when_every_validator_has_missed_one():
+    pool = create_preview_pool()
+    pool.start_round(WORKERS)
+
+    def find_sum():
+        tasks = pool.machine.committees.registry.open_tasks.values()
+        return next((item for item in tasks if isinstance(item, Sum) and item.is_splittable), None)
+
+    run_until(pool, find_sum)
+    task = find_sum()
+    task.assigner.mark_unreliable(task.awaited)
+    assert count_assignees(task, set(), is_urgent=True)
+    task.assigner.mark_unreliable(range(len(pool.validator_keys)))
+    assert not count_assignees(task, set(), is_urgent=True)
+    finish_round(pool)
 
 
 def test_slow_links_do_not_multiply_the_sums():

@@ -475,6 +475,19 @@ def test_payout_follows_the_accepted_work_up_to_the_budget():
     assert (rewards.pending, rewards.max_validator_amount) == ([45] * 20, 100)
 
 
+@pytest.mark.parametrize(
+    ("reference_share", "other_share", "expected"),
+    [(1 / 8, 1 / 8, [90, 90]), (2, 2, [90, 90]), (1 / 8, 1, [11, 90]), (1, 1 / 8, [90, 11])],
+    ids=["gains-fall", "gains-rise", "unlucky-reference-worker", "others-send-little"],
+)
+def test_typical_update_earns_its_rate_in_its_own_round(reference_share, other_share, expected):
+    opening = build_opening(replace(PARAMETERS, round_reward=10_000, full_reward_worker_count=100))
+    rules = compute_rules(SPEC, opening, 1)
+    inputs = [PayInput(int(rules.reference_credit * reference_share), 64, Standing.REFERENCE)]
+    inputs += [PayInput(int(rules.reference_credit * other_share), 64)] * 5
+    assert compute_worker_rewards(opening, rules, inputs).pending[:2] == expected
+
+
 def test_validators_are_paid_per_unit_of_work_when_nothing_is_accepted():
     units = RULES.full_reward_pay_units
     assert compute_validator_rewards(OPENING, RULES, [units // 4, 0]) == [25_000_000, 0]

@@ -14,6 +14,7 @@ from hearthline.compat.v1.checks import find_v1_problems
 from hearthline.compat.v4 import record_checks as frozen_checks
 from hearthline.compat.v4.transfer_checks import PendingAmounts as FrozenAmounts
 from hearthline.compat.v4.transfer_checks import compare_values
+from hearthline.compat.v5 import reference as v5_reference
 from hearthline.operations.standing_checks import find_screening_problems
 from hearthline.operations.transfer_checks import (
     PendingAmounts,
@@ -159,6 +160,8 @@ def _compute_inheritance(genesis_json: bytes, previous: StoredRecord | None) -> 
     header, body = previous.view.header, previous.view.body
     if previous.frozen is None:
         schedule = advance_schedule(body.opening, header)
+        if header.protocol_version == v5.VERSION:
+            return {"reference": v5_reference.compute_next_reference(body), "schedule": schedule}
         return {"reference": compute_next_reference(body), "schedule": schedule}
     if header.protocol_version == 1:
         return {}
@@ -231,6 +234,8 @@ def _check_opening(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
         yield "the training procedure does not follow from the parameters and the schedule"
     screened_count = sum(update.is_screened for update in body.updates)
     unscreened_count = len(body.updates) - screened_count
+    if opening.protocol_version == v5.VERSION:
+        opening = v5_reference.relax_opening(opening)
     if body.challenge.rules != compute_rules(spec, opening, screened_count, unscreened_count):
         yield "the scoring rules do not follow from the opening"
     if opening.reward_budget > parameters.round_reward:

@@ -38,9 +38,13 @@ def count_assignees(task: Sum, silent_validators: Set[int], is_urgent: bool) -> 
         return 0
     if task.terms and (not task.awaited or task.registry.clock_ms >= _compute_late_ms(task)):
         return min(limit, assigner.standby_count * (task.draw_count + 1) // 2 + 1)
-    working_count = sum(
-        not (assigner.has_failed(item) or item in silent_validators) for item in task.awaited
-    )
+
+    def is_working(validator: int) -> bool:
+        return not (assigner.has_failed(validator) or validator in silent_validators)
+
+    working_count = sum(map(is_working, task.awaited))
+    if task.is_splittable and not any(map(is_working, range(len(task.registry.keys)))):
+        return 0  # its splits would have no better assignees, and be split again at once
     is_range = is_urgent and not task.is_bundle
     required_count = assigner.standby_count + 1 if is_range else 1
     return max(0, min(required_count - working_count, limit - task.draw_count))

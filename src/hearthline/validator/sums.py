@@ -46,17 +46,19 @@ class SumComputer:
         self._update_slots = asyncio.Semaphore(MAX_UPDATE_DOWNLOADS)
         self._fetches: dict[int, dict[Digest, tuple[SumInput, asyncio.Task[SumValues]]]]
         self._fetches = defaultdict(dict)  # by task ID
+        self._held_size = 0  # of the inputs in `_fetches`
 
     def prefetch_input(self, task_id: int, item: SumInput) -> None:
         """Download `item` for task `task_id`, unless it is an update and the memory is full."""
         is_known = item.blob.digest in self._fetches[task_id]
-        if is_known or item.sequence_count is None or self._has_room():
+        if is_known or item.sequence_count is None or self._held_size < MAX_HELD_SIZE:
             self._start_fetch(task_id, item)
 
     def release_inputs(self, task_id: int) -> None:
         """Stop the downloads for task `task_id`, and free their memory."""
-        for _, fetch in self._fetches.pop(task_id, {}).values():
-            fetch.cancel()
+        for digest in list(self._fetches[task_id]):
+            self._drop_fetch(task_id, digest)
+        del self._fetches[task_id]
 
     async def compute_sum(self, task: SumTask) -> SumValues:
         """Return the weighted sum of the inputs of `task`, which are added as they arrive."""
@@ -65,7 +67,7 @@ class SumComputer:
             items[item.blob.digest].append(item)
         fetches = self._fetches[task.task_id]
         for digest in fetches.keys() - items.keys():
-            fetches.pop(digest)[1].cancel()
+            self._drop_fetch(task.task_id, digest)
         for first, *_ in items.values():
             self.prefetch_input(task.task_id, first)
         total, deferred = WeightedSum(task.value_count), list(items.keys() - fetches.keys())
@@ -80,12 +82,13 @@ class SumComputer:
             terms = [(arrived[key], item.weight) for key in arrived for item in items[key]]
             await asyncio.to_thread(total.add_terms, terms)
             for digest in arrived if is_full else ():
-                del fetches[digest]
+                self._drop_fetch(task.task_id, digest)
         return total.get_values()
 
-    def _has_room(self) -> bool:
-        held = (fetch for fetches in self._fetches.values() for fetch in fetches.values())
-        return sum(other.value_count for other, _ in held) * 2 < MAX_HELD_SIZE
+    def _drop_fetch(self, task_id: int, digest: Digest) -> None:
+        if entry := self._fetches[task_id].pop(digest, None):
+            self._held_size -= 2 * entry[0].value_count
+            entry[1].cancel()
 
     def _start_fetch(self, task_id: int, item: SumInput) -> asyncio.Task[SumValues]:
         """Return the download of `item`. An unfinished one restarts if `item` has other holders."""
@@ -94,7 +97,8 @@ class SumComputer:
             previous, fetch = fetches[item.blob.digest]
             if previous.blob == item.blob or fetch.done():
                 return fetch
-            fetch.cancel()
+            self._drop_fetch(task_id, item.blob.digest)
+        self._held_size += 2 * item.value_count
         fetch = self._group.create_task(self._fetch_input(item))
         fetches[item.blob.digest] = (item, fetch)
         return fetch

@@ -31,6 +31,7 @@ from hearthline.protocol.rounds.established import Renewal
 from hearthline.protocol.rounds.finality_cache import FinalityCache, WorkerSettlement
 from hearthline.protocol.rounds.round import Round
 from hearthline.protocol.scoring.decisions import FallbackReason
+from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rewards import (
     compute_validator_rewards,
 )
@@ -54,7 +55,7 @@ def finalize_round(
     disputed_keys = pool.vesting.list_disputed_keys()
     body, has_waived_dispute = _settle_round(pool, round_, results, workers, pay, cache.postings)
     header = replace(_build_header(round_, body, workers, results), unix_time_s=unix_time_s)
-    pool.reference = workers.next_reference
+    pool.reference = compute_next_reference(body, workers.reference_indexes)
     _advance_pool(pool, round_, header, body, cache.renew_standings(pool, round_))
     disputed_keys.update(results.sample_disputes)
     _advance_fallback(pool, header, body, disputed_keys, has_waived_dispute=has_waived_dispute)

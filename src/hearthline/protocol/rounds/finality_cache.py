@@ -33,8 +33,8 @@ from hearthline.protocol.rounds.body_hasher import BodyHasher
 from hearthline.protocol.rounds.established import Renewal, needs_vetting_audit
 from hearthline.protocol.rounds.round import Round
 from hearthline.protocol.scoring.credit import Credit
-from hearthline.protocol.scoring.measurements import Reference, ZeroReason
-from hearthline.protocol.scoring.reference import compute_next_reference
+from hearthline.protocol.scoring.measurements import ZeroReason
+from hearthline.protocol.scoring.reference import select_reference_updates
 from hearthline.protocol.scoring.rewards import (
     PayInput,
     compute_worker_rewards,
@@ -49,7 +49,7 @@ class WorkerSettlement:
 
     body: RoundBody  # with the fields up to `updates`, and `idle_slots`
     hasher: BodyHasher
-    next_reference: Reference
+    reference_indexes: list[int] = field(default_factory=list)
     totals: Counter[str] = field(default_factory=Counter)  # by field of the header
     awards: list[Award] = field(default_factory=list)
     deferrals: list[Deferral] = field(default_factory=list)  # without their disputes
@@ -125,7 +125,7 @@ class FinalityCache:
         if self._inputs != (inputs := (_get_inputs(round_), self._validator_amount)):
             attempt = round_.committees.attempt if round_.abandon_reason is None else None
             self._inputs, body = inputs, _build_empty_body(round_)
-            self._settlement = WorkerSettlement(body, BodyHasher(body), body.opening.reference)
+            self._settlement = WorkerSettlement(body, BodyHasher(body))
             scores = attempt.updates if attempt else {}
             self._slices = _settle_workers(self._settlement, round_, scores, self._validator_amount)
         return self._slices
@@ -229,7 +229,7 @@ def _settle_workers(
     yield
     settlement.max_validator_amount = rewards.max_validator_amount
     settlement.credible_amount = rewards.credible_amount
-    settlement.next_reference = compute_next_reference(body)
+    settlement.reference_indexes = select_reference_updates(body)
 
 
 def _build_deferral(

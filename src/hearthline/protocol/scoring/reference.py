@@ -129,7 +129,7 @@ def _find_contested_updates(body: RoundBody, indexes: set[int]) -> Iterator[int]
 
 
 def compute_next_reference(body: RoundBody, indexes: list[int] | None = None) -> Reference:
-    """Return the reference for the round after `body`, whose `select_reference_updates` is `indexes`."""
+    """Return the reference after `body`. `indexes` is a cached `select_reference_updates`."""
     reference = body.opening.reference
     if not (indexes := select_reference_updates(body) if indexes is None else indexes):
         is_scored = any(update.measurement for update in body.updates)

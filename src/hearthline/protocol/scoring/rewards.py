@@ -95,6 +95,27 @@ def _compute_median(updates: Sequence[PayInput]) -> int:
     return median_low(item.credit for item in trusted)
 
 
+def compute_full_reward_credit(rules: ScoringRules, updates: Sequence[PayInput]) -> int:
+    """Return the credit that earns the workers' whole part, at the round's typical credit.
+
+    The reference lags while gains fall, and a few reference workers are a noisy sample. So the
+    median of all updates counts, but only between those two, which no other key can move.
+    """
+    paid = [
+        item
+        for item in updates
+        if item.credit
+        and item.deferral_reason is None
+        and item.sequence_count >= rules.reference_sequence_count
+    ]
+    references = [item.credit for item in paid if item.standing is Standing.REFERENCE]
+    if not (references and rules.reference_credit):
+        return rules.full_reward_credit
+    medians = (median_high(references), median_high(item.credit for item in paid))
+    typical_credit = median_high((*medians, rules.reference_credit))
+    return rules.full_reward_credit * typical_credit // rules.reference_credit
+
+
 def _pay_shares(shares: Sequence[int], share_sum: int, reward: int) -> list[int]:
     """Pay `reward` per `share_sum`."""
     divisor = max(1, share_sum)
@@ -122,7 +143,7 @@ def compute_worker_rewards(
         compute_paid_credits(opening, updates, rules.reference_credit),
     )
     reward = budget = compute_reward_pools(parameters, parameters.round_reward)[0]
-    full_amounts = _pay_shares(credits, rules.full_reward_credit, reward)
+    full_amounts = _pay_shares(credits, compute_full_reward_credit(rules, updates), reward)
     max_validator_amount = None
     if (cost := min(reward, sum(full_amounts)) + validator_amount) > opening.reward_budget:
         max_validator_amount = opening.reward_budget * validator_amount // cost
