@@ -50,3 +50,29 @@ def test_first_file_fits_although_the_steps_share_long_prompts():
     assert 80 < (1 + 4) * budget.start_round(100) < 100
     budget.expect_second_training()
     assert 80 < (1 + 4 + 1) * budget.start_round(100) < 100
+
+
+@pytest.mark.parametrize("ratios", [(0.9, 1.5), (1.5, 1.5, 0.9, 1.5), (1.5, 0.9, 0.9, 0.9, 1.5)])
+@pytest.mark.parametrize("has_second_training", [False, True])
+def test_passing_slowdown_keeps_the_expected_ratio(ratios, has_second_training):
+    now_s = 0
+    budget = TimeBudget(lambda: now_s)
+    budget.expect_shorter_steps(position_share=1 if has_second_training else 2 / 3)
+    if has_second_training:
+        budget.expect_second_training()
+    for ratio in ratios:
+        start_s, file_start_s = now_s, budget.start_round(100)
+        now_s = file_start_s + ratio * (file_start_s - start_s)
+        budget.finish_file(file_start_s)
+        assert now_s - start_s <= 100
+
+
+def test_one_round_changes_a_measured_ratio_only_upwards_and_only_once():
+    now_s, steps_s = 0, []
+    budget = TimeBudget(lambda: now_s)
+    for ratio in (2, 2, 0.5, 2, 2, 9, 2, 2):
+        start_s, file_start_s = now_s, budget.start_round(100)
+        now_s = file_start_s + ratio * (file_start_s - start_s)
+        budget.finish_file(file_start_s)
+        steps_s.append(round(file_start_s - start_s))
+    assert steps_s[1:] == [29, 29, 29, 29, 29, 8, 29]

@@ -76,3 +76,18 @@ async def test_concurrent_uploads_share_the_limit():
 
     assert await asyncio.gather(upload_data(), upload_data()) == [data, data]
     assert time.monotonic() - start_s >= 0.19  # a lower bound, so load cannot break it
+
+
+async def test_marginal_rate_is_not_measured_again(rates):
+    rates.append(0.9 * SIZE)
+    monitor = uplink.UplinkMonitor(None, SPEC)
+    assert [await monitor.can_upload_update(PARAMETERS) for _ in range(2)] == [True] * 2
+
+
+async def test_large_update_counts_with_its_packed_size(rates):
+    spec = ModelSpec("model", {}, 1, 1, (), (TensorSpec("a", (1, 2**19)),), 0, 128, 64)
+    rates.append(rate := 0.45 * (size := build_update_header(spec, 64)[1]))
+    monitor = uplink.UplinkMonitor(None, spec, rate)
+    assert await monitor.can_upload_update(PARAMETERS)
+    monitor.record_update_size(size)
+    assert not await monitor.can_upload_update(PARAMETERS)

@@ -12,7 +12,6 @@ import psutil
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.uplink import measure_uplink
 from hearthline.model.training import count_public_sequences
-from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.committees.audits import compute_audits_per_round
 from hearthline.protocol.committees.replays import count_covered_updates
 from hearthline.protocol.crypto import Digest
@@ -29,6 +28,7 @@ from hearthline.worker.connection import connect_pool
 from hearthline.worker.explanations import compute_upload_time_s, describe_upload_limit
 from hearthline.worker.jobs import WorkerJob
 from hearthline.worker.timing import compute_commit_margin_s
+from hearthline.worker.uplink import estimate_update_size
 
 _RECENT_ROUND_COUNT = 10
 _TIMED_PASS_COUNT = 3
@@ -111,7 +111,7 @@ async def assess_machine(
         overhead_ms = await coordinator.get_round_overhead_ms() if headers else None
         round_ms = parameters.commit_window_ms + parameters.reveal_window_ms + (overhead_ms or 0)
         shard_size = parameters.training.shard_sequence_count
-        update_size = build_update_header(job.spec, shard_size)[1]
+        update_size = estimate_update_size(job.spec, parameters)
         result = MachineCheck(
             pool_id=connection.pool.pool_id,
             job_number=named_job.number,

@@ -1,6 +1,8 @@
 """How a worker divides the commit window between training, its update file and the commit."""
 
+import statistics
 import time
+from collections import deque
 from collections.abc import Callable
 
 from hearthline.client.timing import DEFAULT_PARAMETERS
@@ -9,6 +11,7 @@ from hearthline.client.timing import DEFAULT_PARAMETERS
 # means slow steps, as in a first round or under passing load, and does not predict the next round.
 _MIN_FILE_TIME_RATIO = 1.0
 _SAFETY_FACTOR = 1.2  # a late commit loses the whole round
+_RECENT_ROUND_COUNT = 3
 
 
 def compute_commit_margin_s(commit_window_ms: int) -> float:
@@ -39,16 +42,18 @@ class TimeBudget:
 
     def __init__(self, clock: Callable[[], float] = time.monotonic) -> None:
         self._clock = clock
-        self._file_time_ratio = self._first_file_time_ratio = _MIN_FILE_TIME_RATIO
+        self._position_share = 1.0
+        self._extra_pass_count = 0
+        self._measured_ratios = deque[float](maxlen=_RECENT_ROUND_COUNT)
         self._steps_start_s = clock()
 
     def expect_shorter_steps(self, position_share: float) -> None:
         """Allow for steps that compute only `position_share` of the file's token positions."""
-        self._file_time_ratio = self._first_file_time_ratio = _MIN_FILE_TIME_RATIO / position_share
+        self._position_share = position_share
 
     def expect_second_training(self) -> None:
         """Allow for a machine that repeats the training before it builds the file."""
-        self._file_time_ratio = self._first_file_time_ratio + 1
+        self._extra_pass_count = 1
 
     def estimate_work_s(self, setup_s: float, steps_s: float) -> float:
         """Return the time to reserve for the setup, steps that take `steps_s`, and their file."""
@@ -68,7 +73,11 @@ class TimeBudget:
     def finish_file(self, file_start_s: float) -> None:
         """Plan the next round with the time of the file that was started at `file_start_s`."""
         ratio = (self._clock() - file_start_s) / max(1e-3, file_start_s - self._steps_start_s)
-        self._file_time_ratio = max(_MIN_FILE_TIME_RATIO, ratio)
+        self._measured_ratios.append(ratio)
 
     def _compute_training_share(self) -> float:
-        return 1 / (1 + _SAFETY_FACTOR * self._file_time_ratio)
+        """A higher ratio applies at once, and a lower one only once it has repeated."""
+        ratio = _MIN_FILE_TIME_RATIO / self._position_share + self._extra_pass_count
+        if ratios := self._measured_ratios:
+            ratio = max(ratio, ratios[-1], statistics.median_high(ratios))
+        return 1 / (1 + _SAFETY_FACTOR * ratio)

@@ -5,6 +5,7 @@ import math
 
 from hearthline.client.home import HomeClient
 from hearthline.client.uplink import measure_uplink
+from hearthline.protocol.arithmetic.previews import CHUNK_LENGTH
 from hearthline.protocol.arithmetic.tensors import build_update_header
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.parameters import Parameters
@@ -15,11 +16,19 @@ from hearthline.worker.explanations import (
     describe_upload_limit,
 )
 
+_PACKED_SHARE = 0.75  # of the plain file's size
+
 _logger = logging.getLogger(__name__)
 
 
+def estimate_update_size(spec: ModelSpec, parameters: Parameters) -> int:
+    """Return the size of the file that a standard worker sends, which is packed if it is large."""
+    size = build_update_header(spec, parameters.training.shard_sequence_count)[1]
+    return round(_PACKED_SHARE * size) if spec.value_count >= CHUNK_LENGTH else size
+
+
 class UplinkMonitor:
-    """Remembers a sufficient rate, and measures any other again before each round."""
+    """Remembers a rate that meets the deadline, and measures any other again before each round."""
 
     def __init__(
         self, home: HomeClient, spec: ModelSpec, max_bytes_per_s: float = math.inf
@@ -28,15 +37,20 @@ class UplinkMonitor:
         self._home = home
         self._spec = spec
         self._rate = 0.0
+        self._update_size = 0  # of the latest submission
         self.is_too_slow = False  # at the last measurement
 
     def forget_rate(self) -> None:
         """Measure again before the next round."""
         self._rate = 0.0
 
+    def record_update_size(self, size: int) -> None:
+        """Expect the next update to have `size` bytes too."""
+        self._update_size = size
+
     async def can_upload_update(self, parameters: Parameters) -> bool:
         """Return whether an update may meet the deadline; warn if it may miss the send-by time."""
-        size = build_update_header(self._spec, parameters.training.shard_sequence_count)[1]
+        size = self._update_size or estimate_update_size(self._spec, parameters)
         sufficient_rate = RATE_TOLERANCE * size / compute_upload_time_s(parameters)
         self.is_too_slow = False
         if problem := describe_upload_limit(size, parameters, self._max_bytes_per_s):
@@ -46,7 +60,8 @@ class UplinkMonitor:
         if self.is_too_slow:
             return False
         sufficient_rate = min(sufficient_rate, self._max_bytes_per_s / RATE_TOLERANCE)
-        if self._rate >= sufficient_rate:
+        min_rate = size / (RATE_TOLERANCE * parameters.reveal_window_ms / 1000)
+        if self._rate >= min(sufficient_rate, min_rate):  # a measurement costs training time
             return True
         rate = await measure_uplink(self._home, sufficient_rate)
         if rate is None:
@@ -54,7 +69,7 @@ class UplinkMonitor:
             self._rate = math.inf
             return True
         self._rate = rate
-        can_upload = size <= RATE_TOLERANCE * rate * parameters.reveal_window_ms / 1000
+        can_upload = rate >= min_rate
         self.is_too_slow = not can_upload
         if rate >= sufficient_rate:
             level, result = logging.INFO, "reaches --max-mbit" if problem else "is sufficient"
