@@ -100,7 +100,7 @@ class SimulatedPool:
         build_reservation = functools.partial(world.build_reservation, machine.pool_id, opening)
         self._proposals += map(build_reservation, workers)
         end_ms = machine.time_ms + compute_cutoff_ms(opening.parameters)
-        while machine.time_ms <= end_ms:
+        while machine.time_ms <= end_ms or machine.is_before_cutoff:
             self.run_batch()
         self._proposals += map(build_reservation, late_workers)
         end_ms = machine.time_ms + int(self._timing.hop_ms)

@@ -3,11 +3,18 @@
 import random
 from collections import Counter
 
+import pytest
+
 from devtools.simulation import world
-from hearthline.protocol.entries import ReservationEntry
+from hearthline.protocol.entries import Batch, HeartbeatEntry, ReservationEntry
 from hearthline.protocol.errors import ErrorCode
 from hearthline.protocol.messages import Receipt, Reservation, Slot
-from hearthline.protocol.rounds.admission import compute_ticket, count_ticket_bits, solve_ticket
+from hearthline.protocol.rounds.admission import (
+    MIN_CUTOFF_MS,
+    compute_ticket,
+    count_ticket_bits,
+    solve_ticket,
+)
 from hearthline.protocol.scoring.decisions import Standing
 from hearthline.protocol.scoring.measurements import ScoringConfig
 from hearthline.protocol.shards import derive_shard_seed
@@ -167,3 +174,39 @@ def test_held_slot_ends_at_the_cutoff():
         *[None] * 5,
     ]
     assert len(standings) == 20
+
+
+def run_with_backlog(machine, end_ms):
+    """Tick until `end_ms`, while one node reports a message of the opening as unlogged."""
+    first, *others = world.STORAGE_NODES
+    drained_ms = machine.time_ms
+    while machine.time_ms < end_ms:
+        now_ms = machine.time_ms + 100
+        heartbeats = [HeartbeatEntry(node.name, now_ms) for node in others]
+        machine.apply_batch(Batch(now_ms, [*heartbeats, HeartbeatEntry(first.name, drained_ms)]))
+
+
+@pytest.mark.parametrize(("delay_ms", "expected"), [(9000, "eligible"), (30_000, "late")])
+def test_cutoff_waits_for_timely_reservations_for_a_bounded_time(delay_ms, expected):
+    pool = create_pool(7, commit_window_ms=60_000)
+    pool.vet_workers(WORKERS[:2])
+    pool._open_round()
+    machine, opened_ms = pool.machine, pool.machine.time_ms
+    run_with_backlog(machine, opened_ms + MIN_CUTOFF_MS + delay_ms)
+    reserve_slot(machine, WORKERS[0])
+    advance_time(machine, machine.time_ms + 200)  # the backlog has drained
+    reserve_slot(machine, WORKERS[1])
+    standings = machine._round.submissions.admission.standings
+    assert [standings[key] for key in WORKERS[:2]] == [expected, "late"]
+
+
+def test_contested_draw_waits_for_a_timely_ticket():
+    machine = open_machine(max_workers=2, commit_window_ms=60_000)
+    seed = machine.get_opening().public_seed
+    best, *others = sorted(WORKERS[:9], key=lambda key: compute_ticket(seed, key, 0))
+    for key in others:
+        reserve_slot(machine, key)
+    run_with_backlog(machine, machine.get_status().draw_deadline_ms + 9000)
+    reserve_slot(machine, best)
+    advance_time(machine, machine.time_ms + 200)
+    assert reserve_slot(machine, best).shard_seed is not None

@@ -1,18 +1,20 @@
 """Obtains a worker's slot in a round: the ticket, the draw, and the wait for its result."""
 
 import asyncio
+import itertools
 import time
 
 from nacl.signing import SigningKey
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
+from hearthline.client.retries import compute_backoff_s
 from hearthline.protocol.crypto import Digest, PublicKey, Seed, get_public_key, sign_message
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Reservation
 from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.rounds.admission import compute_ticket, count_ticket_bits
-from hearthline.timing import LOG_CYCLE_S, MAX_RETRY_DELAY_S, MIN_RETRY_DELAY_S
+from hearthline.timing import CHECK_INTERVAL_S, LOG_CYCLE_S, MAX_RETRY_DELAY_S, MIN_RETRY_DELAY_S
 
 _NONCES_PER_STEP = 128
 _UNREACHABLE_BITS = 256
@@ -31,6 +33,7 @@ async def reserve_slot(
     """
     search = _TicketSearch(opening.public_seed, get_public_key(signing_key))
     is_contested = opening.ticket_bits > opening.parameters.min_ticket_bits
+    retry_counts = itertools.count()
     while True:
         reservation = Reservation(opening.round_number, search.best_nonce)
         refusal = None
@@ -57,8 +60,10 @@ async def reserve_slot(
             await asyncio.to_thread(search.improve_ticket, _UNREACHABLE_BITS, duration_s)
         elif refusal is not None:
             raise RefusedError.from_refusal(refusal)
-        else:
-            await asyncio.sleep(max(remaining_s, 0) + MIN_RETRY_DELAY_S)
+        elif remaining_s > 0:
+            await asyncio.sleep(remaining_s + MIN_RETRY_DELAY_S)
+        else:  # the draw waits for the log, or for held slots
+            await asyncio.sleep(compute_backoff_s(next(retry_counts), CHECK_INTERVAL_S))
 
 
 class _TicketSearch:

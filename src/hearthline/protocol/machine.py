@@ -101,6 +101,11 @@ class StateMachine:
         return self._round.committees if self._round else None
 
     @property
+    def is_before_cutoff(self) -> bool:
+        """Whether the open round still holds the slots of established keys."""
+        return self._round is not None and not self._round.submissions.admission.is_cutoff_over
+
+    @property
     def phase(self) -> Phase:
         """The value of `Status.phase`."""
         return self._round.phase if self._round else Phase.FINAL

@@ -16,14 +16,19 @@ from hearthline.protocol.crypto import Digest, PublicKey, Signed, compute_digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, DataSegment, StorageNode
 from hearthline.protocol.messages import Commit, Receipt, Reservation
-from hearthline.protocol.records import RoundOpening
-from hearthline.protocol.rounds.admission import count_ticket_bits
+from hearthline.protocol.records import Phase, RoundOpening
+from hearthline.protocol.rounds.admission import (
+    compute_backlog_limit_ms,
+    count_ticket_bits,
+    estimate_cutoff_time_ms,
+)
 from hearthline.service.relay import PublicationQuery, PublicationRelay
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.ingress import Ingress
 from hearthline.storage.limits import ConcurrencyLimit, wait_for_coordinator
 from hearthline.storage.replication import Replicator
+from hearthline.storage.reservation_backlog import ReservationBacklog
 from hearthline.storage.store import BlobKind, Location
 
 MAX_FORWARDED_MESSAGES = 1024  # of each kind at once, so reservations cannot starve commits
@@ -56,6 +61,9 @@ class HomeService:
         self._relay = PublicationRelay(context.coordinator, heartbeats.record_worker_contact)
         self._message_limit = ConcurrencyLimit(MAX_FORWARDED_MESSAGES, "forwarded messages")
         self._key_limit = ConcurrencyLimit(MAX_RESERVATIONS_PER_KEY, "reservations per key")
+        self._backlog = ReservationBacklog(
+            heartbeats.planner.commit_arrivals_ms, heartbeats.read_clock_ms
+        )
         self._row_limit = ConcurrencyLimit(MAX_ROW_REQUESTS, "requests for rows")
         self._weak_ticket_slots = asyncio.Semaphore(MAX_WEAK_TICKETS)
         self._write_slots = asyncio.Semaphore(MAX_DECLARATION_WRITES)
@@ -115,7 +123,12 @@ class HomeService:
     async def _post_reservation(self, request: web.Request) -> web.Response:
         message = await service.read_message(request, Signed[Reservation])
         self._context.check_signature(message)
-        opening, nonce = await self._get_opening(), message.body.ticket_nonce
+        publication, _ = await self._relay.wait_for_publication(PublicationQuery())
+        opening, nonce = publication.opening, message.body.ticket_nonce
+        cutoff_ms = end_ms = 0
+        if opening is not None and publication.status.phase is Phase.COMMIT:
+            cutoff_ms = estimate_cutoff_time_ms(opening, publication.status)
+            end_ms = cutoff_ms + compute_backlog_limit_ms(opening.parameters)
         is_weak = opening is None or (
             count_ticket_bits(opening.public_seed, message.key, nonce) < opening.ticket_bits
         )
@@ -123,6 +136,9 @@ class HomeService:
         is_weak &= not any(message.key in keys for keys in self._declarations.values())
         with (
             self._key_limit.acquire_slot(message.key),
+            self._backlog.track_reservation(
+                self._ingress.get_arrival_ms(request), cutoff_ms, end_ms
+            ),
             self._message_limit.acquire_slot((request.path, is_weak)),
         ):
             async with self._weak_ticket_slots if is_weak else contextlib.nullcontext():

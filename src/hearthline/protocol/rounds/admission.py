@@ -8,7 +8,7 @@ from hearthline.protocol.errors import ErrorCode, Refusal
 from hearthline.protocol.ledger.backlog import MAX_BACKLOG_ACCOUNT_COUNT
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.pool_state import PoolState
-from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.records import RoundOpening, Status
 from hearthline.protocol.scoring.decisions import Standing
 
 MIN_CUTOFF_MS = 5000  # or a quarter of the commit window, however early the draw is
@@ -35,6 +35,17 @@ def compute_cutoff_ms(parameters: Parameters) -> int:
     """Return the time after an opening within which an established key must reserve its slot."""
     window_ms = parameters.commit_window_ms
     return max(window_ms * parameters.draw_percent // 100, min(MIN_CUTOFF_MS, window_ms // 4))
+
+
+def estimate_cutoff_time_ms(opening: RoundOpening, status: Status) -> int:
+    """Return the pool time by which a reservation must arrive. An outage can move the draw."""
+    opened_ms = opening.deadlines.commit_deadline_ms - opening.parameters.commit_window_ms
+    return max(opened_ms + compute_cutoff_ms(opening.parameters), status.draw_deadline_ms)
+
+
+def compute_backlog_limit_ms(parameters: Parameters) -> int:
+    """Return for how long the draw and the cutoff may wait for reservations that were in time."""
+    return max(0, parameters.commit_window_ms - compute_cutoff_ms(parameters)) // 2
 
 
 class Admission:
@@ -75,6 +86,11 @@ class Admission:
     def is_full(self) -> bool:
         """Whether no slot is left for a further ticket."""
         return self._count_open_slots() <= len(self._tickets)
+
+    @property
+    def has_held_slots(self) -> bool:
+        """Whether a key whose slot ends at the cutoff has not reserved yet."""
+        return bool(self._held_keys)
 
     @property
     def next_ticket_bits(self) -> int:

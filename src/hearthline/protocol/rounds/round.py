@@ -37,7 +37,11 @@ from hearthline.protocol.records import (
     build_model_inputs,
     derive_challenge_seed,
 )
-from hearthline.protocol.rounds.admission import Admission, compute_cutoff_ms
+from hearthline.protocol.rounds.admission import (
+    Admission,
+    compute_backlog_limit_ms,
+    compute_cutoff_ms,
+)
 from hearthline.protocol.rounds.screening import select_screened_indexes
 from hearthline.protocol.rounds.submissions import Submissions
 from hearthline.protocol.rounds.windows import Windows, compute_deadlines
@@ -187,14 +191,11 @@ class Round:
 
     def process_time(self, elapsed_ms: int, uptime_ms: int) -> None:
         """Account for the time since the previous batch, before this batch's entries."""
-        now_ms, admission = self._pool.time_ms, self.submissions.admission
+        now_ms = self._pool.time_ms
         self.committees.clock_ms += uptime_ms
         self.windows.process_interval(now_ms - elapsed_ms, now_ms, uptime_ms)
-        if not admission.is_draw_closed and now_ms > self.windows.deadlines.draw_deadline_ms:
-            admission.close_draw()
-        cutoff_ms = compute_cutoff_ms(self.opening.parameters)
-        if admission.is_draw_closed and self.committees.clock_ms > cutoff_ms:
-            self._end_cutoff()
+        if not self.submissions.admission.is_cutoff_over:
+            self._advance_admission()
         self._advance_commit_window()
 
     def process_reservation(self, message: Signed[Reservation]) -> Slot:
@@ -298,6 +299,31 @@ class Round:
     def _list_silent_nodes(self) -> set[str]:
         timeout_ms = self.opening.parameters.storage_timeout_ms
         return self._pool.storage_health.get_silent_nodes(timeout_ms)
+
+    def _advance_admission(self) -> None:
+        """Close the draw and end the cutoff, unless a timely reservation could still lose by it."""
+        now_ms, admission = self._pool.time_ms, self.submissions.admission
+        draw_ms = self.windows.deadlines.draw_deadline_ms
+        if not admission.is_draw_closed:
+            if now_ms <= draw_ms or (
+                admission.is_full and self._has_unlogged_reservations(draw_ms)
+            ):
+                return
+            admission.close_draw()
+        overtime_ms = self.committees.clock_ms - compute_cutoff_ms(self.opening.parameters)
+        due_ms = max(draw_ms, now_ms - overtime_ms)
+        if overtime_ms > 0 and not (
+            admission.has_held_slots and self._has_unlogged_reservations(due_ms)
+        ):
+            self._end_cutoff()
+
+    def _has_unlogged_reservations(self, due_ms: int) -> bool:
+        """Return whether a live storage node may hold a reservation that arrived by `due_ms`."""
+        storage, parameters = self._pool.storage_health, self.opening.parameters
+        if self._pool.time_ms > due_ms + compute_backlog_limit_ms(parameters):
+            return False
+        down_nodes = storage.get_down_nodes(parameters.storage_timeout_ms)
+        return not set(down_nodes).issuperset(storage.get_undrained_nodes(due_ms))
 
     def _advance_commit_window(self) -> None:
         now_ms, deadline_ms = self._pool.time_ms, self.windows.deadlines.commit_deadline_ms
