@@ -91,6 +91,8 @@ The other entries follow, by the protocol version for which they were written. L
 - [From the last answer to the workers' results](finality-latency.md)
 - [A plan to order hardware from](hardware-plan.md)
 - [Home storage nodes](home-nodes.md)
+- [Choosing a home, and returning to it](choosing-homes.md)
+- [A cutoff that waits for the log](cutoff-backlog.md)
 - [JSON data sets from the hub](hub-json.md)
 - [The independent check of protocol version 3](independent-check-3.md)
 - [Reveals that begin in the last seconds](last-second-reveals.md)

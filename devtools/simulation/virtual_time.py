@@ -9,7 +9,14 @@ from types import SimpleNamespace
 from typing import Any, TypeVar
 from unittest.mock import patch
 
-from hearthline.client import failover, home_transport, retries, reveal_sender, storage_reveals
+from hearthline.client import (
+    failover,
+    home_transport,
+    node_order,
+    retries,
+    reveal_sender,
+    storage_reveals,
+)
 
 ResultT = TypeVar("ResultT")
 
@@ -43,7 +50,7 @@ def run_in_virtual_time(coroutine: Coroutine[Any, Any, ResultT], rng: random.Ran
         clock = SimpleNamespace(monotonic=runner.get_loop().time)
         for module in (failover, home_transport, reveal_sender, storage_reveals):
             stack.enter_context(patch.object(module, "time", clock))
-        for module in (home_transport, retries):
+        for module in (node_order, retries):
             stack.enter_context(patch.object(module, "SYSTEM_RANDOM", rng))
         with runner:
             return runner.run(coroutine)

@@ -23,6 +23,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Phase
 from hearthline.service.relay import PublicationRelay
 from tests.support.simulation import open_machine
+from tests.support.storage_cluster import wait_until
 
 POOL_ID, SIGNING_KEY = "0" * 64, derive_signing_key(world.SECRET)
 NOW_MS = 10**9  # after all deadlines
@@ -95,15 +96,15 @@ async def test_homes_are_spread_over_the_near_site_and_their_successors_fail_ind
         home = await create_home(stack, nodes)
         await home.choose_home()
         first, second, third, *_ = home.list_nodes()
-        assert (first.site, second.site, third.site) == ("near", "near", "far")
-        assert first.host != second.host
+        assert (first.site, second.site, third.site) == ("near", "far", "near")
+        assert first.host != third.host
         names.add(first.name)
     assert len(names) == 4
     await home.choose_home()
     assert home.list_nodes()[0] == first
-    home.set_home(third.name)
+    home.set_home(second.name)
     await home.choose_home()
-    assert home.list_nodes()[0].site == "near"
+    await wait_until(lambda: home.list_nodes()[0] == first)
 
 
 async def test_delayed_publication_does_not_set_the_clock_back(stack):
@@ -133,7 +134,7 @@ async def test_poll_at_a_silent_home_moves_to_another_site(stack, monkeypatch):
         StorageNode(str(index), urls[min(index, 2)], site="ab"[index > 1]) for index in range(9)
     ]
     home = await create_home(stack, nodes)
-    home._nodes = nodes
+    home._order.nodes = nodes
     assert (await home.get_status(after_version=1)).version == 3
 
 

@@ -61,6 +61,7 @@ async def test_download_follows_a_moved_or_replaced_node(tmp_path, new_name):
     async with serve_storage(storage, new_name) as node, create_session() as session:
         coordinator = AsyncMock()
         coordinator.get_pool.return_value.storage_nodes = [node]
+        coordinator.send_request.side_effect = TimeoutError
         with socket.socket() as closed_socket:
             closed_socket.bind(("127.0.0.1", 0))
             url = f"http://127.0.0.1:{closed_socket.getsockname()[1]}"

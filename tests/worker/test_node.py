@@ -2,12 +2,13 @@
 
 import asyncio
 from contextlib import nullcontext
+from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from hearthline.protocol.errors import ErrorCode, RefusedError
-from hearthline.worker import node
+from hearthline.worker import api, node
 from tests.worker.test_earnings import ACCOUNT
 
 
@@ -45,3 +46,47 @@ async def test_stop_request_waits_for_no_training_and_no_overdue_round(
         monkeypatch.setattr(node, name, Mock())
     await node.run_worker([], tmp_path, stop_request=stop_request)
     assert ("stopped in a committed round" in caplog.text) == has_committed
+
+
+def mock_worker(monkeypatch, **attributes):
+    worker = AsyncMock(earnings=ACCOUNT, **attributes)
+    monkeypatch.setattr(node, "join_pool", Mock(return_value=nullcontext(worker)))
+    for name in ("WorkerMonitor", "keep_freed_memory"):
+        monkeypatch.setattr(node, name, Mock())
+    return worker
+
+
+async def test_worker_trains_while_its_address_waits(tmp_path, monkeypatch, caplog):
+    worker = mock_worker(monkeypatch, set_payout_address=lambda _: asyncio.Event().wait())
+    worker.resume_submission.return_value = None
+    worker.train_update.return_value = ("update", 8)
+    await asyncio.wait_for(node.run_worker([], tmp_path, round_count=2, payout_address="a"), 60)
+    assert worker.submit_update.await_count == 2
+    assert "the payout address is not set" in caplog.text
+
+
+async def test_invalid_address_ends_the_worker_after_its_committed_round(tmp_path, monkeypatch):
+    async def resume_submission():
+        if not (tmp_path / node.PENDING_FILE).exists():
+            await asyncio.Event().wait()
+        await asyncio.sleep(0.05)
+        (tmp_path / node.PENDING_FILE).unlink()
+        return "outcome"
+
+    (tmp_path / node.PENDING_FILE).touch()
+    worker = mock_worker(monkeypatch, resume_submission=resume_submission)
+    worker.set_payout_address.side_effect = RefusedError(ErrorCode.MALFORMED, "scripted")
+    with pytest.raises(RefusedError, match="malformed"):
+        await node.run_worker([], tmp_path, payout_address="a")
+    assert not (tmp_path / node.PENDING_FILE).exists()
+
+
+async def test_address_is_repeated_with_a_long_backoff_at_the_limits_of_the_pool(monkeypatch):
+    codes = [ErrorCode.OVERLOADED, ErrorCode.POOL_FULL] * 5
+    change = AsyncMock(side_effect=[*(RefusedError(code, "scripted") for code in codes), None])
+    monkeypatch.setattr(api, "change_payout_address", change)
+    monkeypatch.setattr(api, "asyncio", SimpleNamespace(sleep=(sleep := AsyncMock())))
+    await api.Worker.set_payout_address(AsyncMock(), "new")
+    delays_s = [call.args[0] for call in sleep.await_args_list]
+    assert change.await_count == 11 and change.call_args.kwargs == {"is_optional": True}
+    assert min(delays_s) > 3 and 300 <= delays_s[-1] <= 600

@@ -25,7 +25,7 @@ def test_row_gains_do_not_depend_on_the_default_dtype():
 
 
 async def test_concurrent_call_does_not_replace_the_saved_submission(monkeypatch):
-    for name in ("get_public_key", "sign_submission"):
+    for name in ("get_public_key", "sign_submission", "save_pool"):
         monkeypatch.setattr(api, name, Mock())
     saved = []
     directory = Mock(save_pending=saved.append, load_pending=lambda _: next(iter(saved), None))

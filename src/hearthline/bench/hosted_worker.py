@@ -38,6 +38,8 @@ from hearthline.protocol.records import Phase, RoundOpening, WorkerStatement, co
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
 from hearthline.timing import LOG_TIMEOUT_S, NODE_TIMEOUT_S, REQUEST_TIMEOUT_S
 
+_STATUS_LEAD_RANGE_S = (4.0, 9.0)  # before a delayed reveal; spreads the keys' requests
+
 
 class HostedWorker:
     """One key with the worker's client. No other key uses its `session`."""
@@ -150,7 +152,7 @@ class HostedWorker:
             await self._wait_past_deadline(opening.round_number)
             scheduled_pool_ms = watcher.status.now_ms
         scheduled_s = watcher.convert_to_local_s(scheduled_pool_ms)
-        await asyncio.sleep(scheduled_s - time.monotonic())
+        await self._wait_with_status(scheduled_s)
         lag_ms, sent_pool_ms = _measure_elapsed_ms(scheduled_s), watcher.status.now_ms
         upload = self.home.create_upload(reveal, data)
         if timely_byte_count is None:
@@ -213,6 +215,15 @@ class HostedWorker:
         vested = sum(account.vested for account in accounts)
         pending = sum(account.pending for account in accounts)
         self._recorder.record_event(BalanceRead(self.index, vested, pending))
+
+    async def _wait_with_status(self, end_s: float) -> None:
+        """Sleep until `end_s`, with a status that is as recent as a worker's before its reveal."""
+        rng = self._context.plan.create_rng("status", self.index)
+        if (delay_s := end_s - rng.uniform(*_STATUS_LEAD_RANGE_S) - time.monotonic()) > 0:
+            await asyncio.sleep(delay_s)
+            with suppress(TimeoutError):
+                await asyncio.wait_for(self.home.get_status(), end_s - time.monotonic())
+        await asyncio.sleep(end_s - time.monotonic())
 
     async def _fetch_next_opening(self, opening: RoundOpening) -> int | None:
         if opening.round_number == self._context.plan.scenario.rounds:

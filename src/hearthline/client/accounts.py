@@ -114,7 +114,11 @@ async def _fetch_pool_of_key(client: CoordinatorClient, directory: Path | None) 
 
 
 async def change_payout_address(
-    client: CoordinatorClient, signing_key: SigningKey, address: str, directory: Path | None = None
+    client: CoordinatorClient,
+    signing_key: SigningKey,
+    address: str,
+    directory: Path | None = None,
+    is_optional: bool = False,
 ) -> Account:
     """Set the payout address of `signing_key` and return its account."""
     pool, key = await _fetch_pool_of_key(client, directory), get_public_key(signing_key)
@@ -124,7 +128,7 @@ async def change_payout_address(
         body = msgspec.convert(fields, PayoutAddress)
     except msgspec.ValidationError as error:
         raise HearthlineError(f"invalid payout address: {error}") from error
-    await client.submit_payout_address(sign_message(signing_key, pool.pool_id, body))
+    await client.submit_payout_address(sign_message(signing_key, pool.pool_id, body), is_optional)
     return await client.get_account(key)
 
 

@@ -1,16 +1,25 @@
 """Checks that a URL belongs to the pool whose public records it serves."""
 
+import asyncio
 import secrets
 from collections.abc import Iterable
+from pathlib import Path
 
+import msgspec
+from msgspec.structs import replace
 from yarl import URL
 
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.wire import CurrentUrls
+from hearthline.pool.files import write_atomically
+from hearthline.pool.keys import read_pinned_pool_id
 from hearthline.protocol.crypto import Digest, Signed, is_signature_valid
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import compute_pool_id
 from hearthline.protocol.records import PoolInfo
+from hearthline.timing import COORDINATOR_TIMEOUT_S
+
+_SAVED_POOL_FILE = "pool.json"
 
 
 def check_pool_id(pool: PoolInfo, expected_pool_id: Digest | None) -> None:
@@ -59,12 +68,36 @@ def _normalize_url(text: str) -> tuple[object, ...]:
 
 
 async def wait_for_pool(
-    urls: str | Iterable[str], expected_pool_id: Digest | None = None
+    urls: str | Iterable[str],
+    expected_pool_id: Digest | None = None,
+    saved_pool: PoolInfo | None = None,
 ) -> tuple[PoolInfo, list[str]]:
     """Return the pool's description and the URLs of all its coordinators, once one answers.
 
     One of `urls` must be among them, and the pool must have the ID `expected_pool_id`, if given.
+    If none of `urls` answers soon, the coordinators of `saved_pool` are asked too.
     """
     async with CoordinatorClient(urls) as client:
-        pool = await fetch_authentic_pool(client, expected_pool_id)
+        try:
+            async with asyncio.timeout(COORDINATOR_TIMEOUT_S if saved_pool else None):
+                pool = await fetch_authentic_pool(client, expected_pool_id)
+        except TimeoutError:
+            assert saved_pool is not None
+            client.add_urls(saved_pool.coordinator_urls)
+            pool = await fetch_authentic_pool(client, expected_pool_id)
     return pool, list(pool.coordinator_urls)
+
+
+def load_saved_pool(directory: Path) -> PoolInfo | None:
+    """Return what `save_pool` has written, if the key in `directory` is still bound to it."""
+    try:
+        pool = msgspec.json.decode((directory / _SAVED_POOL_FILE).read_bytes(), type=PoolInfo)
+    except (FileNotFoundError, msgspec.DecodeError, UnicodeError):
+        return None
+    return pool if pool.pool_id == read_pinned_pool_id(directory) else None
+
+
+def save_pool(directory: Path, pool: PoolInfo) -> None:
+    """Keep the authenticated `pool` for a restart at which the given URLs do not answer."""
+    if (pool := replace(pool, internal_urls=())) != load_saved_pool(directory):
+        write_atomically(directory / _SAVED_POOL_FILE, msgspec.json.encode(pool))

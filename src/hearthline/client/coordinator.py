@@ -335,9 +335,11 @@ class CoordinatorClient(StatusClient):
         """Return the loss of the latest model on the evaluation set, and who measures it."""
         return await self.send_request("/v1/evaluation", Evaluation)
 
-    async def submit_payout_address(self, message: Signed[PayoutAddress]) -> None:
-        """Log a payout address."""
-        await self.send_request("/v1/payout-addresses", Accepted, message)
+    async def submit_payout_address(
+        self, message: Signed[PayoutAddress], is_optional: bool = False
+    ) -> None:
+        """Log a payout address. With `is_optional`, `overloaded` is raised instead of retried."""
+        await self.send_request("/v1/payout-addresses", Accepted, message, is_optional=is_optional)
 
     async def submit_leave(self, message: Signed[LeaveRequest]) -> None:
         """Log a validator's request to retire."""

@@ -53,6 +53,7 @@ class Request(NamedTuple):
     wait_ms: int = 0  # the duration of a long poll
     is_bulk: bool = False  # the response is too large to share a stream
     is_urgent: bool = False  # one slow coordinator must not delay it
+    is_optional: bool = False  # `overloaded` is raised, and the caller repeats it much later
 
 
 class CoordinatorTransport:
@@ -153,7 +154,8 @@ class CoordinatorTransport:
                 wait_s = request.wait_ms / 1000
                 return decode(await streams.send_call(*call, wait_s, request.is_urgent))
             except REQUEST_ERRORS as error:
-                if isinstance(error, RefusedError) and not error.code.is_retryable:
+                code = error.code if isinstance(error, RefusedError) else ErrorCode.UNAVAILABLE
+                if not code.is_retryable or (request.is_optional and code is ErrorCode.OVERLOADED):
                     raise
                 self._request_failure_count += target != "stream"
                 if has_timed_out := isinstance(error, TimeoutError):

@@ -2,15 +2,19 @@
 
 import asyncio
 import contextlib
+import math
 import time
 from collections.abc import Callable, Sequence
 from functools import partial
 
 import aiohttp
 from msgspec.json import Decoder
+from msgspec.structs import replace
 
 from hearthline.client.coordinator import CoordinatorClient
-from hearthline.client.home_transport import HomeTransport, ResultT
+from hearthline.client.failover import REQUEST_ERRORS, cancel_task
+from hearthline.client.home_transport import HomeTransport
+from hearthline.client.node_order import MAX_CYCLE_LENGTH
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient, collect_chunks
 from hearthline.client.storage_reveals import RevealUpload
@@ -20,17 +24,24 @@ from hearthline.client.timing import (
     PUBLICATION_WAIT_MS,
     compute_timeout_scale,
 )
-from hearthline.client.wire import CommitRequest, Publication, PublicationResponse, WorkerResult
+from hearthline.client.wire import (
+    PUBLICATION_PATH,
+    CommitRequest,
+    Publication,
+    PublicationResponse,
+    WorkerResult,
+    is_round_published,
+)
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import PublicKey, Signed, is_signature_valid
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Receipt, Reservation, Reveal, Slot
 from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status, WorkerStatement
-from hearthline.protocol.rounds.admission import compute_cutoff_ms
+from hearthline.protocol.rounds.admission import compute_cutoff_ms, estimate_cutoff_time_ms
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
 from hearthline.protocol.version import PROTOCOL_VERSION
-from hearthline.timing import ABANDON_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S, MAX_RETRY_DELAY_S, NODE_TIMEOUT_S
 
 MAX_FORWARDED_ITEMS_SIZE = 2**18
 
@@ -39,6 +50,8 @@ _QUEUE_DELAY_SHARE = 0.25
 _OVERTIME_SHARE = 0.5  # of a round's delay, which a home that fails late can add for its workers
 _WAIT_PER_DELAY = 4  # a home that answers late gets fewer polls
 _EARLY_POLL_SCALE = 0.25  # of `PUBLICATION_WAIT_MS`
+_MIN_WAIT_MS = 1000  # of a poll that the cutoff limits
+_MAX_STATUS_AGE_S = 10.0  # for an upload that starts after send-by
 
 _PublicationResponse = PublicationResponse[Signed[Publication] | None, WorkerResult | None]
 _PUBLICATION_DECODER = Decoder(_PublicationResponse)
@@ -50,7 +63,7 @@ _RECEIPT_DECODER = Decoder(Signed[Receipt])
 class HomeClient(HomeTransport):
     """Retries each call until it is refused or cancelled. Cancelling closes the connection.
 
-    It asks `coordinator` only about earlier rounds, and when every storage node has failed.
+    It asks `coordinator` only about earlier rounds, and after a cycle of failed attempts.
     """
 
     def __init__(
@@ -62,7 +75,13 @@ class HomeClient(HomeTransport):
         self._pool = pool
         self._clock = PoolTimeEstimate()
         self._storage_version: int | None = None
+        self._status_s = -math.inf  # when `latest_status` arrived
         self._commit_receipt: Signed[Receipt] | None = None
+
+    def describe_pool(self) -> PoolInfo:
+        """Return the pool's description with the latest known coordinators and storage nodes."""
+        nodes = sorted(self.list_nodes(), key=lambda node: node.name)
+        return replace(self._pool, storage_nodes=tuple(nodes))
 
     def get_pool_time_ms(self) -> int:
         """Return an estimate of the pool time that errs early; 0 before the first status."""
@@ -79,23 +98,45 @@ class HomeClient(HomeTransport):
         assert self.latest_status is not None
         return self.latest_status
 
+    async def get_current_status(self) -> Status:
+        """Return a status that a coordinator had after this call began. It needs the log."""
+        await self._fetch_publication("is_current=true", 0)
+        assert self.latest_status is not None
+        return self.latest_status
+
     async def wait_for_commit_close(self, round_number: int) -> None:
         """Wait until round `round_number` accepts no more commits."""
         status = self.latest_status or await self.get_status()
-        while (status.round_number, status.phase is not Phase.COMMIT) <= (round_number, False):
+
+        def is_closed() -> bool:
+            latest = self.latest_status or status
+            return (latest.round_number, latest.phase is not Phase.COMMIT) > (round_number, False)
+
+        while not is_closed():
+            status = self.latest_status or status
             query = f"after_version={status.version}"
             scale = compute_timeout_scale((status.reveal_deadline_ms - status.send_by_ms) / 1000)
             try:
                 await self._fetch_publication(
-                    query, self._choose_wait_ms(scale), has_fallback=True, timeout_scale=scale
+                    query, self._choose_wait_ms(scale), 0, is_closed, scale
                 )
-                status = self.latest_status or status
-            except RefusedError:  # every node has failed
-                status = await self._coordinator.get_status()
+            except RefusedError:
+                if not is_closed():
+                    await asyncio.gather(self._refresh_nodes(), asyncio.sleep(MAX_RETRY_DELAY_S))
 
     async def submit_reservation(self, message: Signed[Reservation]) -> Signed[Slot]:
-        """Ask once for a slot. `reservations.reserve_slot` also handles the ticket and the draw."""
-        return await self._post_message("/v1/reservations", _SLOT_DECODER.decode, message)
+        """Ask once for a slot. `reservations.reserve_slot` also handles the ticket and the draw.
+
+        A silent home gets at most half of the time until the cutoff.
+        """
+        delay_s = self._compute_queue_delay_s()
+        if self.opening and self.latest_status:
+            cutoff_ms = estimate_cutoff_time_ms(self.opening, self.latest_status)
+            if (remaining_s := (cutoff_ms - self.get_pool_time_ms()) / 1000) > 0:
+                delay_s = min(delay_s, max(0.0, remaining_s / 2 - NODE_TIMEOUT_S))
+        return await self.send_request(
+            "/v1/reservations", _SLOT_DECODER.decode, message, queue_delay_s=delay_s
+        )
 
     async def submit_commit(self, message: CommitRequest) -> Signed[Receipt]:
         """Store the declarations and log the commit. A retry returns the same receipt."""
@@ -133,9 +174,30 @@ class HomeClient(HomeTransport):
 
     async def run_upload(self, upload: RevealUpload) -> Signed[Receipt]:
         """Return the receipt of `upload`, and stay at the node that gave it."""
-        receipt = await upload.obtain_receipt()
+        follower = asyncio.create_task(self._follow_nodes(upload))
+        try:
+            receipt = await upload.obtain_receipt()
+        finally:
+            cancel_task(follower)
         self.set_home(upload.receipt_node)
         return receipt
+
+    async def _follow_nodes(self, upload: RevealUpload) -> None:
+        """Keep the nodes of `upload` current, if it fails or has no time left to find a fault."""
+        status, nodes = self.latest_status, self.list_nodes()
+        is_stale = time.monotonic() - self._status_s > _MAX_STATUS_AGE_S
+        if status and is_stale and self.get_pool_time_ms() > status.send_by_ms and nodes[1:]:
+            with contextlib.suppress(*REQUEST_ERRORS):
+                send_ms = get_monotonic_ms()
+                data = await self._fetch_body(nodes[1], PUBLICATION_PATH, None, 0, NODE_TIMEOUT_S)
+                self._adopt_publication(self._decode_publication(data), send_ms)
+                upload.set_nodes([node.name for node in self.list_nodes()])
+        while True:
+            await upload.wait_for_transfers(min(len(nodes), MAX_CYCLE_LENGTH))
+            await self._refresh_nodes()
+            if set(self.list_nodes()) != set(nodes):
+                nodes = self.list_nodes()
+                upload.set_nodes([node.name for node in nodes])
 
     async def wait_for_mean(
         self, round_number: int, body_started: asyncio.Event | None = None
@@ -147,7 +209,7 @@ class HomeClient(HomeTransport):
                 bytes,
                 wait_ms=self._choose_final_wait_ms(),
                 queue_delay_s=self._compute_final_queue_delay_s(),
-                has_fallback=True,
+                is_obsolete=partial(self._is_round_published, round_number),
                 body_started=body_started,
             ):
                 return data
@@ -156,10 +218,11 @@ class HomeClient(HomeTransport):
         """Wait until the round is final; `not_found` if a restore skipped it."""
         query = f"round_number={round_number}&key={key}"
         response: _PublicationResponse = PublicationResponse(0, None, None)
-        with contextlib.suppress(RefusedError):  # every node has failed
+        is_published = partial(self._is_round_published, round_number)
+        with contextlib.suppress(RefusedError):  # only the coordinators answer
             while response.publication is None:
                 wait_ms, delay_s = self._choose_final_wait_ms(), self._compute_final_queue_delay_s()
-                response = await self._fetch_publication(query, wait_ms, delay_s, has_fallback=True)
+                response = await self._fetch_publication(query, wait_ms, delay_s, is_published)
         # A home has no result of an earlier or a skipped round.
         if response.publication is None or (worker := response.worker) is None:
             return await self._coordinator.wait_for_statement(round_number, key)
@@ -178,9 +241,8 @@ class HomeClient(HomeTransport):
         for start in range(0, len(indexes), page_length):
             page = list(map(int, indexes[start : start + page_length]))
             check_size = partial(_check_items_size, item_size * len(page))
-            pages.append(
-                await self._post_message(path, check_size, ItemsRequest(offset, item_size, page))
-            )
+            request, delay_s = ItemsRequest(offset, item_size, page), self._compute_queue_delay_s()
+            pages.append(await self.send_request(path, check_size, request, queue_delay_s=delay_s))
         return b"".join(pages)
 
     async def fetch_relayed_blob(self, blob: BlobRef, *, is_optional: bool = False) -> Buffer:
@@ -199,11 +261,9 @@ class HomeClient(HomeTransport):
                 raise
         return await self.storage.fetch_blob(blob, is_relayed=True)
 
-    async def _post_message(
-        self, path: str, decode: Callable[[bytes], ResultT], message: object
-    ) -> ResultT:
-        delay_s = self._compute_queue_delay_s()
-        return await self.send_request(path, decode, message, queue_delay_s=delay_s)
+    def _is_round_published(self, round_number: int) -> bool:
+        status = self.latest_status
+        return status is not None and is_round_published(status, round_number)
 
     def _compute_queue_delay_s(self) -> float:
         """Wait for a busy home in proportion to the time until the commit deadline."""
@@ -233,48 +293,74 @@ class HomeClient(HomeTransport):
             return PUBLICATION_WAIT_MS
         is_commit = status.phase is Phase.COMMIT
         deadline_ms = status.commit_deadline_ms if is_commit else status.reveal_deadline_ms
-        overtime_ms = round(timeout_scale * PUBLICATION_WAIT_MS)
-        overtime_ms += round(1000 * _WAIT_PER_DELAY * self.overload_delay_s)
-        return min(max(0, deadline_ms - self.get_pool_time_ms()) + overtime_ms, MAX_WAIT_MS)
+        wait_ms = max(0, deadline_ms - self.get_pool_time_ms())
+        wait_ms += round(timeout_scale * PUBLICATION_WAIT_MS)
+        if self.opening and (parameters := self.opening.parameters).early_close_ms:
+            # The next round may open at any time, and a silent home must be left before its cutoff.
+            limit_ms = compute_cutoff_ms(parameters) // 2 - round(1000 * NODE_TIMEOUT_S)
+            wait_ms = min(wait_ms, max(_MIN_WAIT_MS, limit_ms))
+        return min(wait_ms + round(1000 * _WAIT_PER_DELAY * self.overload_delay_s), MAX_WAIT_MS)
 
     async def _fetch_publication(
         self,
         query: str,
         wait_ms: int,
         queue_delay_s: float = 0.0,
-        has_fallback: bool = False,
+        is_obsolete: Callable[[], bool] = lambda: False,
         timeout_scale: float = 1.0,
     ) -> _PublicationResponse:
-        path, send_ms = f"/v1/publication?{query}", get_monotonic_ms()
+        path, send_ms = f"{PUBLICATION_PATH}?{query}", get_monotonic_ms()
         response = await self.send_request(
             path,
             self._decode_publication,
             wait_ms=wait_ms,
             queue_delay_s=queue_delay_s,
-            has_fallback=has_fallback,
+            is_obsolete=is_obsolete,
             timeout_scale=timeout_scale,
         )
-        if response.publication is None:
+        if (status := self._adopt_publication(response, send_ms)) is None:
             return response
-        status = response.publication.body.status
-        if self.latest_status is None or status.version >= self.latest_status.version:
-            self.latest_status, self.opening = status, response.publication.body.opening
-            self._clock.observe_clock(response.now_ms, send_ms)
-            self.storage.health.adopt_status(status)
-            if self.opening is not None:
-                self.storage.set_declared_rate(self.opening.parameters, status.commit_count)
-            urls = response.publication.body.coordinator_urls
-            if urls and urls != self._pool.coordinator_urls:
-                self._coordinator.add_urls(urls)
-            if status.protocol_version > PROTOCOL_VERSION:
-                await self._coordinator.get_pool()  # raises the instruction to upgrade
-            if status.storage_version != self._storage_version:
-                self.set_nodes(await self.send_request("/v1/storage-nodes", _NODES_DECODER.decode))
+        if status.protocol_version > PROTOCOL_VERSION:
+            await self._coordinator.get_pool()  # raises the instruction to upgrade
+        if status.storage_version != self._storage_version:
+            with contextlib.suppress(TimeoutError):  # the list may need the log; a reveal does not
+                async with asyncio.timeout(
+                    NODE_TIMEOUT_S if status.phase is Phase.REVEAL else None
+                ):
+                    nodes = await self.send_request("/v1/storage-nodes", _NODES_DECODER.decode)
+                self.set_nodes(nodes)
                 self._storage_version = status.storage_version
         return response
 
+    async def _ask_coordinator(self) -> None:
+        await super()._ask_coordinator()
+        send_ms = get_monotonic_ms()
+        response = await self._coordinator.send_request(PUBLICATION_PATH, _PublicationResponse)
+        self._adopt_publication(self._check_publication(response), send_ms)
+
+    def _adopt_publication(self, response: _PublicationResponse, send_ms: float) -> Status | None:
+        """Return the status in `response`, unless it has none or an outdated one."""
+        if response.publication is None:
+            return None
+        publication = response.publication.body
+        if self.latest_status and publication.status.version < self.latest_status.version:
+            return None
+        self.latest_status, self.opening = publication.status, publication.opening
+        self._status_s = time.monotonic()
+        self._clock.observe_clock(response.now_ms, send_ms)
+        self.storage.health.adopt_status(status := publication.status)
+        if self.opening is not None:
+            self.storage.set_declared_rate(self.opening.parameters, status.commit_count)
+        if (urls := publication.coordinator_urls) and urls != self._pool.coordinator_urls:
+            self._coordinator.add_urls(urls)
+            self._pool = replace(self._pool, coordinator_urls=urls)
+        return status
+
     def _decode_publication(self, data: bytes) -> _PublicationResponse:
-        response, pool = _PUBLICATION_DECODER.decode(data), self._pool
+        return self._check_publication(_PUBLICATION_DECODER.decode(data))
+
+    def _check_publication(self, response: _PublicationResponse) -> _PublicationResponse:
+        pool = self._pool
         if (message := response.publication) is not None and not (
             message.key == pool.genesis.pool_key and is_signature_valid(pool.pool_id, message)
         ):

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
+from hearthline.client.connector import keep_connections
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import (
     REQUEST_ERRORS,
@@ -21,31 +22,32 @@ from hearthline.client.failover import (
     cancel_task,
     describe_error,
 )
-from hearthline.client.retries import SYSTEM_RANDOM, compute_backoff_s
+from hearthline.client.node_order import NodeAttempts, NodeOrder
+from hearthline.client.retries import compute_backoff_s
 from hearthline.client.sessions import read_response
 from hearthline.client.slow_node_reports import SlowNodeReporter
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
-from hearthline.protocol.placement import interleave_groups
 from hearthline.protocol.records import PoolInfo
 from hearthline.timing import (
     ABANDON_TIMEOUT_S,
+    LOG_CYCLE_S,
     NODE_TIMEOUT_S,
     REPORT_INTERVAL_S,
+    REQUEST_TIMEOUT_S,
     RESEND_TIMEOUT_S,
     STALL_TIMEOUT_S,
 )
 
 ResultT = TypeVar("ResultT")
 
-_MAX_DOUBLING_COUNT = 4
+_MAX_DOUBLING_COUNT = 4  # of the timeout at one site
 _MAX_FAST_HEDGE_COUNT = 6
 _STALL_S_PER_BYTE = 1e-7  # extends the timeout of a body, whose received bytes a retry discards
 _HEDGE_TIMEOUT_SHARE = 1 / 3  # a request without peers is hedged after four times its stall timeout
 _HEDGED_NODE_COUNT = 3  # with the home; one of its successors may be down
-_RACED_NODES_PER_SITE = 2  # one of them may be down
 
 _logger = logging.getLogger(__name__)
 
@@ -81,7 +83,7 @@ class _RefreshingStorageClient(StorageClient):
 
 
 class _Polls:
-    """The attempts of one long poll. The first that times out stays: its node may only be busy.
+    """The attempts of one long poll. Each site's first stays after its timeout: it may be busy.
 
     A worker that closed that connection would wait for a handshake at another node that is as busy.
     """
@@ -94,14 +96,16 @@ class _Polls:
         self, node: StorageNode, poll: Coroutine[Any, Any, aiohttp.ClientResponse], timeout_s: float
     ) -> tuple[StorageNode, aiohttp.ClientResponse]:
         """Return the first response, to `poll` or to an earlier one, with its node."""
-        self._nodes[latest := asyncio.create_task(poll)] = node
+        is_first_of_site = all(other.site != node.site for other in self._nodes.values())
+        with keep_connections():  # the next overload then costs no further handshake
+            self._nodes[latest := asyncio.create_task(poll)] = node
         end_s, self._queue_delay_s = time.monotonic() + timeout_s + self._queue_delay_s, 0.0
         while True:
             done, _ = await asyncio.wait(
                 self._nodes, timeout=end_s - time.monotonic(), return_when=asyncio.FIRST_COMPLETED
             )
             if not done:
-                if len(self._nodes) > 1:
+                if not is_first_of_site:
                     self._cancel_poll(latest)
                 raise TimeoutError
             node = self._nodes.pop(task := done.pop())
@@ -127,10 +131,7 @@ def _close_response(task: asyncio.Task[aiohttp.ClientResponse]) -> None:
 
 
 class HomeTransport:
-    """Sends every request to the home. Sequential requests therefore share one connection.
-
-    The order of the nodes is random and private, so nobody can predict the second home.
-    """
+    """Sends every request to the home. Sequential requests therefore share one connection."""
 
     def __init__(
         self, pool: PoolInfo, coordinator: CoordinatorClient, session: aiohttp.ClientSession
@@ -139,36 +140,49 @@ class HomeTransport:
         self._reporter = SlowNodeReporter(self.storage)
         self._coordinator = coordinator
         self._session = session
-        self._nodes = _shuffle_nodes(pool.storage_nodes)  # the home first
-        self._nearest_node: StorageNode | None = None
+        self._order = NodeOrder(pool.storage_nodes, self.storage.health)
+        self._probes: list[asyncio.Task[None]] = []
+        self._refresh: asyncio.Task[None] | None = None
         self.overload_delay_s = 0.0  # a decaying maximum of the delay of responses to GET requests
 
     def list_nodes(self) -> list[StorageNode]:
         """Return the home and its successors, with those that the log has as slow or down last."""
-        down_names, slow_names = self.storage.health.down_names, self.storage.health.slow_names
-        return sorted(
-            self._nodes, key=lambda node: (node.name in down_names, node.name in slow_names)
-        )
+        return self._order.list_nodes()
 
     def set_nodes(self, nodes: Sequence[StorageNode]) -> None:
         """Adopt the pool's `nodes`. A change gives new nodes their share of the workers."""
-        if nodes and set(nodes) != set(self._nodes):
+        if nodes and set(nodes) != set(self._order.nodes):
             self.storage.set_nodes(nodes, self.storage.health.down_names)
-            self._nodes, self._nearest_node = _shuffle_nodes(nodes), None
+            self._order.set_nodes(nodes)
 
     def set_home(self, name: str) -> None:
-        """Make the node `name` the home, and try its predecessors last."""
-        index = next((i for i, node in enumerate(self._nodes) if node.name == name), 0)
-        self._nodes = _spread_successors(self._nodes[index:] + self._nodes[:index])
+        """Make the node `name` the home."""
+        self._order.set_home(name)
 
     async def choose_home(self) -> None:
-        """Move to a random node of the site that answers first, unless the home is there."""
-        nodes = self.list_nodes()
-        if self._nearest_node is not None and nodes[0].site == self._nearest_node.site:
-            return
-        self._nearest_node = await self._find_nearest_node(nodes)
-        site = (self._nearest_node or nodes[0]).site
-        self._nodes = _spread_successors(sorted(nodes, key=lambda node: node.site != site))
+        """Move to the preferred node of the nearest site once it answers. Call this in each round.
+
+        That node gets no request if it is the home. A silent one delays no reservation for long.
+        """
+        timeout_s = LOG_CYCLE_S if self._order.has_latencies else NODE_TIMEOUT_S
+        for task in self._probes:
+            cancel_task(task)
+        nodes = self._order.list_probed_nodes()
+        self._probes = [asyncio.create_task(self._probe_node(node)) for node in nodes]
+        for task in self._probes:
+            task.add_done_callback(cancel_task)  # which discards a failure
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout_s):
+                pending = set(self._probes)
+                while pending:
+                    done, pending = await asyncio.wait(pending, return_when=asyncio.FIRST_COMPLETED)
+                    if any(not (task.cancelled() or task.exception()) for task in done):
+                        return
+
+    async def _probe_node(self, node: StorageNode) -> None:
+        start_s = time.monotonic()
+        await self._fetch_body(node, "/healthz", None, 0, RESEND_TIMEOUT_S)
+        self._order.record_probe(node, time.monotonic() - start_s)
 
     async def send_request(
         self,
@@ -177,7 +191,7 @@ class HomeTransport:
         message: object = None,
         wait_ms: int = 0,
         queue_delay_s: float = 0.0,
-        has_fallback: bool = False,
+        is_obsolete: Callable[[], bool] = lambda: False,
         timeout_scale: float = 1.0,
         body_started: asyncio.Event | None = None,
     ) -> ResultT:
@@ -185,26 +199,29 @@ class HomeTransport:
 
         All attempts of a long poll share `wait_ms`, so a second silent node costs only its timeout.
         `queue_delay_s` extends the timeout of a request that all workers send at the same time.
-        With `has_fallback`, this raises `unavailable` once every node has failed.
+        This raises `unavailable` if `is_obsolete` holds after a cycle of failures and its refresh.
         `body_started` is set when a response has arrived without all of its body.
         """
         body = None if message is None else msgspec.json.encode(message)
         warning_s = time.monotonic() + REPORT_INTERVAL_S
         wait_end_s = time.monotonic() + wait_ms / 1000
-        timeout_count = failure_count = 0
+        attempts = NodeAttempts(self._order)
         polls, delay_s = (_Polls(queue_delay_s), 0.0) if wait_ms else (None, queue_delay_s)
         with contextlib.closing(polls) if polls else contextlib.nullcontext():
             while True:
-                node = self.list_nodes()[0]
-                factor = timeout_scale * 2 ** min(timeout_count, _MAX_DOUBLING_COUNT)
-                timeout_s = delay_s + factor * NODE_TIMEOUT_S + 2 * self.overload_delay_s
+                node = attempts.choose_node()
+                if attempts.failure_count:
+                    self.set_home(node.name)
+                factor = 2 ** min(attempts.count_timeouts(node), _MAX_DOUBLING_COUNT)
+                timeout_s = delay_s + timeout_scale * factor * NODE_TIMEOUT_S
+                timeout_s += 2 * self.overload_delay_s
                 wait_s = max(0.0, wait_end_s - time.monotonic())
                 try:
                     request = self._fetch_body(
                         node, path, body, wait_s, timeout_s, None, body_started, polls
                     )
                     data = await request
-                    self._reporter.record_response(path, self._nodes[0].name, len(data))
+                    self._reporter.record_response(path, self.list_nodes()[0].name, len(data))
                     return decode(data)
                 except REQUEST_ERRORS as error:
                     if not _is_fault_of_node(error):
@@ -215,24 +232,33 @@ class HomeTransport:
                             "retrying after %s failed: %s", node.url, describe_error(error)
                         )
                     has_timed_out = isinstance(error, TimeoutError)
-                self._nodes.sort(key=node.__eq__)
                 if not has_timed_out:
-                    await asyncio.sleep(compute_backoff_s(failure_count))
-                elif wait_ms and not timeout_count:  # the whole site may be silent
+                    await asyncio.sleep(compute_backoff_s(attempts.failure_count))
+                elif wait_ms:
                     self._reporter.record_timeout(path, node.name, timeout_s)
-                    remote_nodes = (item for item in self.list_nodes() if item.site != node.site)
-                    self._nodes.sort(key=next(remote_nodes, self._nodes[0]).__ne__)
-                timeout_count, failure_count = timeout_count + has_timed_out, failure_count + 1
-                if failure_count % len(self._nodes) == 0:
-                    if has_fallback:
-                        raise RefusedError(ErrorCode.UNAVAILABLE, "no storage node answers")
+                if attempts.record_failure(node, has_timed_out):
                     await self._refresh_nodes()
+                    if is_obsolete():
+                        raise RefusedError(ErrorCode.UNAVAILABLE, "no storage node answers")
 
     async def _refresh_nodes(self) -> None:
-        """Ask a coordinator for the nodes, since the operator may have moved them all."""
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(NODE_TIMEOUT_S):
-                self.set_nodes((await self._coordinator.get_pool()).storage_nodes)
+        """Ask a coordinator, since the operator may have moved all nodes.
+
+        Storage works without the log, so a slow answer is adopted in the background.
+        """
+        if (previous := self._refresh) is None or previous.done():
+            request = asyncio.wait_for(self._ask_coordinator(), REQUEST_TIMEOUT_S)
+            self._refresh = asyncio.create_task(request)
+            self._refresh.add_done_callback(cancel_task)
+        assert self._refresh is not None
+        await asyncio.wait([self._refresh], timeout=STALL_TIMEOUT_S)
+        for task in (previous, self._refresh):
+            if task and task.done():
+                with contextlib.suppress(*REQUEST_ERRORS):
+                    task.result()  # may raise the instruction to upgrade
+
+    async def _ask_coordinator(self) -> None:
+        self.set_nodes((await self._coordinator.get_pool()).storage_nodes)
 
     async def send_hedged_request(
         self,
@@ -281,29 +307,6 @@ class HomeTransport:
                         tasks.add(copies[node])
                     delay_s = interval_s if index < fast_count else NODE_TIMEOUT_S
                     hedge_s = time.monotonic() + delay_s
-        finally:
-            for task in tasks:
-                cancel_task(task)
-
-    async def _find_nearest_node(self, nodes: list[StorageNode]) -> StorageNode | None:
-        sites = {node.site for node in nodes}
-        if len(sites) == 1:
-            return nodes[0]
-
-        async def reach_node(node: StorageNode) -> StorageNode:
-            await self._fetch_body(node, "/healthz", None, 0, NODE_TIMEOUT_S)
-            return node
-
-        tasks = [
-            asyncio.create_task(reach_node(node))
-            for site in sites
-            for node in [node for node in nodes if node.site == site][:_RACED_NODES_PER_SITE]
-        ]
-        try:
-            for result in asyncio.as_completed(tasks):
-                with contextlib.suppress(*REQUEST_ERRORS):
-                    return await result
-            return None
         finally:
             for task in tasks:
                 cancel_task(task)
@@ -435,16 +438,3 @@ def _is_fault_of_node(error: BaseException | None) -> bool:
     if not isinstance(error, RefusedError):
         return isinstance(error, REQUEST_ERRORS)
     return error.code.is_retryable or error.code is ErrorCode.UNAUTHORIZED  # its token is revoked
-
-
-def _shuffle_nodes(nodes: Sequence[StorageNode]) -> list[StorageNode]:
-    return _spread_successors(SYSTEM_RANDOM.sample(nodes, len(nodes)))
-
-
-def _spread_successors(nodes: list[StorageNode]) -> list[StorageNode]:
-    """Interleave the hosts of `nodes`. The first node stays, and the third is in another site."""
-    nodes = interleave_groups(nodes, lambda node: node.host or node.name)
-    if remote_node := next((node for node in nodes[2:] if node.site != nodes[0].site), None):
-        nodes.remove(remote_node)
-        nodes.insert(2, remote_node)
-    return nodes

@@ -196,10 +196,11 @@ class StatusClient:
         *,
         wait_ms: int = 0,
         is_bulk: bool = False,
+        is_optional: bool = False,
     ) -> T:
         """GET `path`, or POST `message` to it. `wait_ms` is the duration of a long poll."""
         body = None if message is None else msgspec.json.encode(message)
-        request = Request(path, body, wait_ms=wait_ms, is_bulk=is_bulk)
+        request = Request(path, body, wait_ms=wait_ms, is_bulk=is_bulk, is_optional=is_optional)
         decode: Callable[[bytes], T] = create_decoder(response_type).decode
         return await self._transport.send_request(request, decode)
 

@@ -73,11 +73,29 @@ class RevealUpload(RevealSender):
         self._transfer_count = self._corruption_count = 0
         self._connection_error_count = self._disconnected_count = 0
         self._comparisons: set[str | None] = set()  # their causes: a node without the log, or None
+        self._monitor: asyncio.Task[None] | None = None  # ends when the next transfer is due
+        self._transfer_started = asyncio.Event()
+
+    def set_nodes(self, names: list[str]) -> None:
+        """Continue with `names`, and at once if every running transfer's node is down or gone."""
+        self._names = deque(names)
+        up_names = set(names) - self._transport.health.down_names
+        running_names = {transfer.name for transfer in self._transfers.values()}
+        if self._monitor and up_names and up_names.isdisjoint(running_names):
+            self._monitor.cancel()
+        elif names[0] in running_names:
+            self._names.rotate(-1)
+
+    async def wait_for_transfers(self, count: int) -> None:
+        """Wait until `count` further transfers have started."""
+        for _ in range(count):
+            self._transfer_started.clear()
+            await self._transfer_started.wait()
 
     async def obtain_receipt(self) -> Signed[Receipt]:
         """Return the receipt, or raise a refusal that is not retryable."""
         self._start_transfer()
-        monitor = asyncio.create_task(self._wait_for_first_fault())
+        self._monitor = monitor = asyncio.create_task(self._wait_for_first_fault())
         try:
             while True:
                 await asyncio.wait([monitor, *self._transfers], return_when=asyncio.FIRST_COMPLETED)
@@ -89,7 +107,7 @@ class RevealUpload(RevealSender):
                     if (retry_count := self._transfer_count - _MAX_IMMEDIATE_TRANSFER_COUNT) > 0:
                         await asyncio.sleep(compute_backoff_s(retry_count))
                     self._start_transfer()
-                    monitor = asyncio.create_task(self._wait_for_replacement())
+                    self._monitor = monitor = asyncio.create_task(self._wait_for_replacement())
         finally:
             cancel_task(monitor)
             for task in self._transfers:
@@ -105,6 +123,7 @@ class RevealUpload(RevealSender):
             return  # a late copy would only add to the node's load
         self._record_event(transfer.name, "started")
         self._report_node(transfer.name)
+        self._transfer_started.set()
         is_duplicate = any(other.is_complete for other in self._transfers.values())
         self._transfer_count += not is_duplicate
         query = self._build_query(transfer.name)

@@ -26,6 +26,7 @@ REQUEST_STAMP_PATH = "/internal/v1/request-stamp"
 STALE_REQUEST_MESSAGE = "a later request or a restore has overtaken this request"
 ARCHIVED_PATH = "/internal/v1/archived"
 LOST_LOG_MESSAGE = "the coordinators have lost their log"  # in a refusal and in an alert
+PUBLICATION_PATH = "/v1/publication"
 STREAM_PATH = "/v1/stream"
 REACHABILITY_PATH = "/v1/relays/{name}/reachable"
 RELAY_PATH = "/v1/relays/{name}"  # precedes the path of a read from the storage node `name`

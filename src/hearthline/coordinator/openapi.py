@@ -14,6 +14,7 @@ from hearthline.client.timing import MAX_WAIT_MS
 from hearthline.client.uplink import MAX_PROBE_SIZE, PROBE_PATH
 from hearthline.client.warmup import MAX_WARMUP_SIZE, WARMUP_PATH
 from hearthline.client.wire import (
+    PUBLICATION_PATH,
     SLOW_NODES_PATH,
     STAMP_PATH,
     Accepted,
@@ -27,7 +28,6 @@ from hearthline.protocol.errors import Refusal
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.version import PROTOCOL_VERSION
-from hearthline.service.relay import PUBLICATION_PATH
 
 Json = dict[str, Any]
 

@@ -14,6 +14,7 @@ from msgspec import Meta, Raw
 from msgspec.structs import replace
 
 from hearthline.client.wire import (
+    PUBLICATION_PATH,
     SIGNATURE_HEADER,
     CurrentUrls,
     Publication,
@@ -49,7 +50,7 @@ from hearthline.protocol.records import (
 )
 from hearthline.protocol.version import PROTOCOL_VERSION
 from hearthline.service.connections import Priority, find_connection
-from hearthline.service.relay import PUBLICATION_PATH, LongPollQuery, PublicationQuery
+from hearthline.service.relay import LongPollQuery, PublicationQuery
 from hearthline.timing import REQUEST_TIMEOUT_S
 
 MAX_POLLS_PER_FEED = 8  # one validator must not use up the long polls of all

@@ -56,10 +56,16 @@ def pin_pool_id(directory: Path, pool_id: Digest) -> None:
     check_pool_id(directory, pool_id)
 
 
+def read_pinned_pool_id(directory: Path) -> Digest | None:
+    """Return the pool to which the key in `directory` is bound, if any."""
+    path = directory / "pool-id"
+    return path.read_text(encoding="utf-8-sig").strip() if path.exists() else None
+
+
 def check_pool_id(directory: Path, pool_id: Digest) -> None:
     """Raise if the key in `directory` is bound to another pool than `pool_id`."""
     path = directory / "pool-id"
-    if path.exists() and (pinned_id := path.read_text(encoding="utf-8-sig").strip()) != pool_id:
+    if (pinned_id := read_pinned_pool_id(directory)) not in (None, pool_id):
         raise HearthlineError(
             f"the key in {directory} belongs to pool {pinned_id}, but the URL serves pool "
             f"{pool_id}; give each pool its own --directory, or delete {path} to move the key"

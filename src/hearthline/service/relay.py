@@ -6,6 +6,7 @@ delay a round's end but cannot forge or reorder it.
 """
 
 import asyncio
+import math
 import time
 from collections import defaultdict
 from collections.abc import Callable
@@ -20,14 +21,17 @@ from hearthline.client.concurrency import Notifier
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.retries import retry_refusals
 from hearthline.client.timing import MAX_WAIT_MS
-from hearthline.client.wire import Publication, PublicationResponse, is_round_published
+from hearthline.client.wire import (
+    PUBLICATION_PATH,
+    Publication,
+    PublicationResponse,
+    is_round_published,
+)
 from hearthline.protocol.crypto import Count, PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase, Status
 from hearthline.service.requests import encode_response, read_parameters
 from hearthline.timing import POLL_INTERVAL_S
-
-PUBLICATION_PATH = "/v1/publication"
 
 _MAX_CONCURRENT_LOOKUPS = 32  # of the results of keys that did not commit here
 
@@ -46,6 +50,9 @@ class PublicationQuery(LongPollQuery):
     after_version: Count = 0
     round_number: Count | None = None
     key: PublicKey | None = None
+    is_current: Annotated[
+        bool, Meta(description="Makes a storage node ask a coordinator instead of its cache.")
+    ] = False
 
     def is_satisfied(self, status: Status) -> bool:
         """Return whether `status` ends the wait."""
@@ -82,6 +89,8 @@ class PublicationRelay:
         self._follower: asyncio.Task[None] | None = None
         self._latest: tuple[Publication, Raw] | None = None  # decoded, and as the pool signed it
         self._changed = Notifier()
+        self._refresh_lock = asyncio.Lock()
+        self._refresh_s = -math.inf  # when the latest answered refresh began
         self._keys: dict[int, set[PublicKey]] = defaultdict(set)  # by round
         # The requests that wait for the finality of the latest round, by round and key.
         self._results: dict[int, dict[PublicKey, asyncio.Task[dict[PublicKey, Raw]]]] = {}
@@ -114,6 +123,8 @@ class PublicationRelay:
 
     async def _handle_request(self, request: web.Request) -> web.Response:
         query = read_parameters(request, PublicationQuery)
+        if query.is_current:
+            await self._refresh_publication()
         if query.key:
             self._report_key(query.key)
         if query.key and self._latest and (status := self._latest[0].status).mean:
@@ -126,14 +137,27 @@ class PublicationRelay:
         now_ms = self._coordinator.get_pool_time_ms()
         return encode_response(PublicationResponse(now_ms, None if is_expired else signed, result))
 
+    async def _refresh_publication(self) -> None:
+        """Replace the cache and the pool time, which may predate an outage, in one shared read."""
+        arrival_s = time.monotonic()
+        async with self._refresh_lock:
+            if self._refresh_s < arrival_s:
+                start_s = time.monotonic()
+                self._adopt_publication(await self._coordinator.wait_for_publication(None))
+                self._refresh_s = start_s
+
+    def _adopt_publication(self, latest: tuple[Publication, Raw]) -> Status:
+        if self._latest is None or latest[0].status.version >= self._latest[0].status.version:
+            self._latest = latest
+            self._changed.notify_all()
+        return self._latest[0].status
+
     async def _follow_coordinators(self) -> None:
         version = None
         while True:
             poll = partial(self._coordinator.wait_for_publication, version)
-            self._latest = await retry_refusals(poll, "read the publication")
-            status = self._latest[0].status
+            status = self._adopt_publication(await retry_refusals(poll, "read the publication"))
             version = status.version
-            self._changed.notify_all()
             if status.phase is not Phase.COMMIT:
                 number = status.round_number
                 self._request_results(number, self._keys[number])

@@ -7,7 +7,12 @@ import logging
 from collections.abc import Callable, Sequence
 from pathlib import Path
 
-from hearthline.client.authentication import fetch_authentic_pool, wait_for_pool
+from hearthline.client.authentication import (
+    fetch_authentic_pool,
+    load_saved_pool,
+    save_pool,
+    wait_for_pool,
+)
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import cancel_task
 from hearthline.client.storage import StorageClient
@@ -61,8 +66,9 @@ async def run_validator(
     _logger.info("validator key %s is connecting to %s", key, ", ".join(urls))
     async with contextlib.AsyncExitStack() as stack:
         stack.enter_context(lock_directory(directory))
-        pool, known_urls = await wait_for_pool(urls, pool_id)
+        pool, known_urls = await wait_for_pool(urls, pool_id, load_saved_pool(directory))
         pin_pool_id(directory, pool.pool_id)
+        save_pool(directory, pool)
         coordinator = await stack.enter_async_context(
             CoordinatorClient(known_urls, role="validator", pool=pool)
         )

@@ -1,6 +1,7 @@
 """The worker API. The standard worker and custom training loops both use it."""
 
 import asyncio
+import itertools
 import logging
 import math
 import secrets
@@ -17,27 +18,27 @@ from msgspec.structs import replace
 from numpy.typing import NDArray
 
 from hearthline.client.accounts import change_payout_address
-from hearthline.client.failover import cancel_task
+from hearthline.client.authentication import save_pool
 from hearthline.client.reservations import reserve_slot
 from hearthline.client.retries import compute_backoff_s
 from hearthline.model.adapter import Adapter, build_lora_config
 from hearthline.model.network import load_base_model
 from hearthline.model.training import count_public_sequences
 from hearthline.pool.files import lock_directory, remove_temporary_files
-from hearthline.pool.keys import pin_pool_id
 from hearthline.protocol.crypto import Digest, get_public_key
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.genesis import Job, count_training_sequences
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.records import Phase, RoundOpening, WorkerStatement
+from hearthline.protocol.records import Phase, RoundOpening
 from hearthline.protocol.scoring.measurements import MIN_SEQUENCE_COUNT, ZeroReason
 from hearthline.protocol.shards import Shard, compute_shard_indexes
 from hearthline.protocol.tokens import Tokens
-from hearthline.worker.connection import PoolConnection, connect_pool
+from hearthline.worker.connection import PoolConnection, check_upload_limit
 from hearthline.worker.delivery import SubmissionSender
 from hearthline.worker.earnings import EarningsTracker
 from hearthline.worker.jobs import JobChangedError, WorkerJob, WorkerSpec
+from hearthline.worker.restart import Delivery, resume_connection
 from hearthline.worker.round import TrainingRound
 from hearthline.worker.state import PendingSubmission, RoundOutcome, WorkerDirectory
 from hearthline.worker.submission import sign_submission
@@ -50,8 +51,8 @@ __all__ = ["JobChangedError", "RoundOutcome", "TrainingRound", "Worker", "join_p
 
 _NO_SLOT_CODES = (ErrorCode.POOL_FULL, ErrorCode.POOL_STOPPED, ErrorCode.COMMIT_LATE)
 _SLOW_UPLINK_REASON = "the uplink is too slow, or --max-mbit too low"
-
-_Delivery = asyncio.Task[tuple[RoundOutcome, WorkerStatement | None]]
+_ADDRESS_RETRY_OFFSET = 7  # starts the backoff at about 5 s, since a whole launch may be waiting
+_MAX_ADDRESS_DELAY_S = 600.0
 
 _logger = logging.getLogger(__name__)
 
@@ -65,7 +66,7 @@ class Worker:
         directory: WorkerDirectory,
         earnings: EarningsTracker,
         job: WorkerJob,
-        resumed_delivery: _Delivery | None,
+        resumed_delivery: Delivery | None,
     ) -> None:
         self.key = get_public_key(directory.signing_key)
         self.pool_id = connection.pool.pool_id
@@ -199,7 +200,9 @@ class Worker:
         salt = secrets.token_hex(32)
         messages = sign_submission(signing_key, self.pool_id, opening, data, proof, salt=salt)
         pending = PendingSubmission(self.pool_id, messages, data)
+        save_pool(self._directory.path, self._home.describe_pool())
         self._directory.save_pending(pending)
+        self._job.uplink.record_update_size(len(data))
         self._job.budget.finish_file(start_s)
         return await self._deliver_submission(pending)
 
@@ -216,11 +219,25 @@ class Worker:
         await self._job.check_machine(parameters, self._coordinator)
 
     async def set_payout_address(self, address: str) -> None:
-        """Have this key's pay settled to `address`, unless the pool already has that."""
-        current = (await self.get_account()).payout_address
-        if current is None or current.address != address:
-            await change_payout_address(self._coordinator, self._directory.signing_key, address)
-            _logger.info("the payout address is now %s", address)
+        """Have this key's pay settled to `address`. A pool at its limits can take many rounds."""
+        signing_key = self._directory.signing_key
+        for retry_count in itertools.count():
+            current = (await self.get_account()).payout_address
+            if current is not None and current.address == address:
+                return
+            try:
+                await change_payout_address(
+                    self._coordinator, signing_key, address, is_optional=True
+                )
+                _logger.info("the payout address is now %s", address)
+                return
+            except RefusedError as error:
+                if error.code not in (ErrorCode.OVERLOADED, ErrorCode.POOL_FULL):
+                    raise
+                if not retry_count:
+                    _logger.warning("the payout address is not set yet; retrying: %s", error)
+            delay_s = compute_backoff_s(retry_count + _ADDRESS_RETRY_OFFSET, _MAX_ADDRESS_DELAY_S)
+            await asyncio.sleep(delay_s)
 
     def get_reveal_deadline_s(self) -> float:
         """Return the value of `time.monotonic()` at the last known reveal deadline."""
@@ -337,7 +354,9 @@ class Worker:
 
     async def _measure_time_left_s(self, opening: RoundOpening) -> float:
         """Return the time until the commit of the round of `opening` must be sent."""
-        status = await self._home.get_status()
+        # Just after an outage of the log, a node's cached status may lack the extension.
+        is_late = self._home.get_pool_time_ms() > opening.deadlines.draw_deadline_ms
+        status = await (self._home.get_current_status() if is_late else self._home.get_status())
         if (status.round_number, status.phase) != (opening.round_number, Phase.COMMIT):
             return 0.0
         remaining_s = (status.commit_deadline_ms - self._home.get_pool_time_ms()) / 1000
@@ -360,12 +379,13 @@ async def join_pool(
     job. With `pool_id`, any other pool is refused. The library's passes run on `device`.
     `max_mbit` limits the uploads of updates.
     """
+    check_upload_limit(max_mbit)
     state = WorkerDirectory(Path(directory))
     with lock_directory(state.path):
         remove_temporary_files(state.path)
-        async with connect_pool(urls, pool_id, max_mbit) as connection, AsyncExitStack() as stack:
+        async with AsyncExitStack() as stack:
+            connection, delivery = await resume_connection(stack, state, urls, pool_id, max_mbit)
             pool, coordinator, home = connection.pool, connection.coordinator, connection.home
-            pin_pool_id(state.path, pool.pool_id)
             _logger.info("joined pool %s", pool.pool_id)
             status = await home.get_status()  # names the storage nodes that are down
             account = await coordinator.get_account(get_public_key(state.signing_key))
@@ -377,14 +397,10 @@ async def join_pool(
             await earnings.follow_status(status)  # logs the restores since the last outcome
             parameters = await coordinator.get_parameters()
             named_job = await coordinator.get_named_job(status, pool.first_job)
-            job, delivery = WorkerJob(named_job, parameters, home, cache_directory, device), None
+            job = WorkerJob(named_job, parameters, home, cache_directory, device)
             stack.callback(job.models.cancel_download)
-            if pending := state.load_pending(pool.pool_id):  # its reveal needs no model
+            if pending := state.load_pending(pool.pool_id):
                 earnings.log_transfers(pending.round_number)
-                sender = SubmissionSender(connection, job.models, pending)
-                stack.callback(
-                    cancel_task, delivery := asyncio.create_task(sender.run_until_final())
-                )
             else:
                 await job.uplink.can_upload_update(parameters)
             await job.load_model()

@@ -78,11 +78,23 @@ async def connect_pool(
     urls: str | Iterable[str], expected_pool_id: Digest | None = None, max_mbit: float | None = None
 ) -> AsyncIterator[PoolConnection]:
     """Connect to the pool at `urls`, waiting for as long as no coordinator answers."""
+    check_upload_limit(max_mbit)
+    pool, _ = await wait_for_pool(urls, expected_pool_id)
+    async with open_connection(pool, max_mbit) as connection:
+        yield connection
+
+
+def check_upload_limit(max_mbit: float | None) -> None:
+    """Raise unless `max_mbit` is None or a positive number."""
     if max_mbit is not None and not 0 < max_mbit < math.inf:
         raise HearthlineError(f"max_mbit is {max_mbit}, expected a positive number")
+
+
+@asynccontextmanager
+async def open_connection(pool: PoolInfo, max_mbit: float | None) -> AsyncIterator[PoolConnection]:
+    """Yield the clients of the authenticated `pool`. This needs no coordinator."""
     async with create_session() as session:
-        pool, known_urls = await wait_for_pool(urls, expected_pool_id)
-        coordinator = CoordinatorClient(known_urls, session=session, pool=pool)
+        coordinator = CoordinatorClient(pool.coordinator_urls, session=session, pool=pool)
         home = HomeClient(pool, coordinator, session)
         if max_mbit is not None:
             home.storage.upload_limiter = UploadLimiter(max_mbit * 1e6 / 8)

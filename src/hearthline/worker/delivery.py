@@ -16,7 +16,7 @@ from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundHeader, RoundOpening, UpdateResult, WorkerStatement
 from hearthline.protocol.scoring.explanations import describe_limit, explain_result, explain_zero
 from hearthline.protocol.scoring.measurements import LOSS_SCALE, ScoringRules, ZeroReason
-from hearthline.timing import COORDINATOR_TIMEOUT_S, REQUEST_TIMEOUT_S
+from hearthline.timing import COORDINATOR_TIMEOUT_S, NODE_TIMEOUT_S, REQUEST_TIMEOUT_S
 from hearthline.worker.connection import PoolConnection
 from hearthline.worker.explanations import describe_reward, describe_uplink
 from hearthline.worker.state import PendingSubmission, RoundOutcome
@@ -30,7 +30,7 @@ class SubmissionSender:
     """Takes `pending` through its round."""
 
     def __init__(
-        self, connection: PoolConnection, models: ModelFollower, pending: PendingSubmission
+        self, connection: PoolConnection, models: ModelFollower | None, pending: PendingSubmission
     ) -> None:
         self._connection = connection
         self._coordinator = connection.coordinator
@@ -45,11 +45,18 @@ class SubmissionSender:
 
     async def run_until_final(self) -> tuple[RoundOutcome, WorkerStatement | None]:
         """Commit, reveal, and return the outcome with its statement once the round is over."""
-        refusal = await self._catch_refusal(self._commit_until_close())
-        if refusal is None:
-            statement, refusal = await self._reveal_until_final()
-        else:
-            statement = await self._wait_for_statement()
+        if self._home.latest_status is None:
+            await self._home.get_status()
+            self._opening = self._home.opening
+        commit = asyncio.create_task(self._catch_refusal(self._send_commit()))
+        try:
+            if refusal := await self._wait_for_commit_close(commit):
+                statement = await self._wait_for_statement()
+            else:
+                statement, refusal = await self._reveal_until_final()
+                refusal = (commit.result() if commit.done() else None) or refusal
+        finally:
+            cancel_task(commit)
         result = statement.result if statement else None
         if result and result.commit.body.commitment != self._commit.body.commitment:
             result = None  # another process committed under this key
@@ -82,9 +89,21 @@ class SubmissionSender:
             return error.refusal
         return None
 
-    async def _commit_until_close(self) -> None:
+    async def _send_commit(self) -> None:
         self._store_receipt(await self._home.submit_commit(self._pending.messages.commit_request))
-        await self._home.wait_for_commit_close(self._round_number)
+
+    async def _wait_for_commit_close(self, commit: asyncio.Task[Refusal | None]) -> Refusal | None:
+        """Return the refusal of `commit`, if any. Unlike its receipt, a reveal needs no log."""
+        status, timeout_s = self._home.latest_status, None
+        if status is not None and status.round_number == self._round_number:
+            remaining_s = (
+                self._home.convert_to_local_s(status.commit_deadline_ms) - time.monotonic()
+            )
+            timeout_s = max(0.0, remaining_s) + NODE_TIMEOUT_S
+        await asyncio.wait([commit], timeout=timeout_s)
+        if not (commit.done() and commit.result()):
+            await self._home.wait_for_commit_close(self._round_number)
+        return commit.result() if commit.done() else None
 
     async def _reveal_until_final(self) -> tuple[WorkerStatement | None, Refusal | None]:
         """Upload the update, but never for so long that the next round would be missed."""
@@ -138,7 +157,8 @@ class SubmissionSender:
         return True
 
     async def _wait_for_statement(self) -> WorkerStatement | None:
-        if (opening := self._home.opening) and opening.round_number == self._round_number:
+        opening = self._home.opening
+        if self._models and opening and opening.round_number == self._round_number:
             await self._models.start_mean_download(opening)
         return await self._connection.wait_for_statement(self._round_number, self._commit.key)
 

@@ -4,10 +4,11 @@ import asyncio
 import contextlib
 import logging
 import time
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Coroutine, Sequence
 from pathlib import Path
 
 from hearthline.client.accounts import describe_vetting, warn_about_missing_address
+from hearthline.client.failover import cancel_task
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.memory import keep_freed_memory
 from hearthline.protocol.crypto import Digest
@@ -71,9 +72,8 @@ async def run_worker(
             _logger.info("this key is %s", describe_vetting(worker.earnings))
             if payout_address is None:
                 warn_about_missing_address(worker.earnings)
-            else:
-                await worker.set_payout_address(payout_address)
-            await _run_rounds(worker, monitor, round_count, stop_request)
+            rounds = _run_rounds(worker, monitor, round_count, stop_request)
+            await _run_with_address(rounds, worker, payout_address, directory)
 
     work = asyncio.create_task(join_and_work())
     request = asyncio.create_task(stop_request.wait())
@@ -92,6 +92,31 @@ async def run_worker(
             )
     if not work.cancelled():
         work.result()
+
+
+async def _run_with_address(
+    rounds: Coroutine[None, None, None], worker: Worker, address: str | None, directory: Path
+) -> None:
+    """Run `rounds` while `address` is set. An invalid one ends them, but no committed round."""
+    if address is None:
+        return await rounds
+    work, change = (
+        asyncio.create_task(rounds),
+        asyncio.create_task(worker.set_payout_address(address)),
+    )
+    try:
+        await asyncio.wait([work, change], return_when=asyncio.FIRST_COMPLETED)
+        if change.done() and change.exception():
+            while not work.done() and (directory / PENDING_FILE).exists():
+                await asyncio.wait([work], timeout=CHECK_INTERVAL_S)
+            change.result()
+        await work
+    finally:
+        if not change.done():
+            _logger.warning("the payout address is not set; use `hearthline payout-address`")
+        cancel_task(change)
+        cancel_task(work)
+        await asyncio.wait([work, change])
 
 
 async def _finish_committed_round(

@@ -37,7 +37,7 @@ function describeVesting(parameters, totals) {
 
 export function renderJoinPanel({ pool, jobs, status, parameters, totals, headers }) {
   const { model, number } = jobs[status.next_job_number];
-  const command = `hearthline worker ${pool.coordinator_urls[0]} --pool-id ${pool.pool_id}`;
+  const command = `hearthline worker ${pool.coordinator_urls.join(",")} --pool-id ${pool.pool_id}`;
   const createCommand = (options) => createElement("div", { class: "key" }, `${command} ${options}`);
   const parts = {
     "What it trains": [`A LoRA adapter of rank ${model.rank} for ${model.name} (job ${number}).`,
