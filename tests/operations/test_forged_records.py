@@ -5,13 +5,13 @@ import random
 from unittest.mock import AsyncMock, Mock
 
 import pytest
-from msgspec.structs import replace
+from msgspec.structs import asdict, replace
 
 from devtools.pay_study import FALSE_WORK, HONEST_WORK
 from devtools.simulation import world
 from devtools.simulation.histories import list_problems
 from hearthline.compat.v4.transfer_checks import PendingAmounts as FrozenAmounts
-from hearthline.operations.transfer_checks import PendingAmounts
+from hearthline.operations.transfer_checks import PendingAmounts, recompute_rewards
 from hearthline.operations.verify import RoundVerifier
 from hearthline.protocol import entries
 from hearthline.protocol.committees.audit_draws import list_auditor_order
@@ -20,7 +20,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.ledger.transfers import TransferReason
 from hearthline.protocol.records import Extension, ExtensionCause, Phase, compute_header_digest
 from hearthline.protocol.rounds.established import WorkerStanding
-from hearthline.protocol.scoring.rewards import compute_validator_rewards
+from hearthline.protocol.scoring.credit import compute_credit
 from tests.protocol.test_evidence import change_value
 from tests.protocol.test_pay import create_study
 from tests.support.committees import run_hostile_round
@@ -41,33 +41,70 @@ def study():
     return study
 
 
-def forge_record(study, record, *changes):
-    """Return the problems of the history up to `record`, with its pay and totals adapted."""
-    for path, change in changes:
-        record = change_value(record, path, change)
-    body, pool = record.body, study.pool
-    units = PayCounter(world.SPEC, body.opening).count_pay(body.challenge.rules, body.evidence)[1]
+def recompute_pay(record):
+    """Return the body of `record` with the credits and rewards that its other fields give."""
+    body, header, rules = record.body, record.header, record.body.challenge.rules
+    units = PayCounter(world.SPEC, body.opening).count_pay(rules, body.evidence)[1]
     results = [
         replace(item, pay_units=0 if item.suspension_reason else units[item.key])
         for item in body.validators
     ]
-    rewards = compute_validator_rewards(
-        body.opening, body.challenge.rules, [item.pay_units for item in results]
+
+    def score_update(update):
+        credit = compute_credit(
+            rules,
+            update.measurement,
+            update.commit.body.sequence_count,
+            has_false_row=update.has_false_row,
+            has_accused_row=update.has_accused_row,
+            standing=update.standing,
+            verdict=update.replay,
+            is_certified=header.fallback_reason is None,
+            reference_limits=header.reference_limits,
+        )
+        return replace(update, **asdict(credit))
+
+    updates = [score_update(item) if item.measurement else item for item in body.updates]
+    workers, rewards = recompute_rewards(replace(body, updates=updates, validators=results))
+    rows = zip(updates, workers.pending, workers.deferred, strict=True)
+    return replace(
+        body,
+        updates=[replace(item, reward=x, deferred_reward=y) for item, x, y in rows],
+        validators=[replace(item, reward=x) for item, x in zip(results, rewards, strict=True)],
     )
-    results = [replace(item, reward=reward) for item, reward in zip(results, rewards, strict=True)]
+
+
+def adapt_record(pool, record, *, adapts_pay=True):
+    """Return `record` with matching pay and totals, and the pool's signature."""
+    body = recompute_pay(record) if adapts_pay else record.body
+    totals = {
+        f"{name}_amount": sum(getattr(item, name) for item in body.transfers)
+        for name in ("vested", "forfeited", "refunded", "released")
+    }
     header = replace(
         record.header,
-        validator_reward=sum(rewards),
+        commit_count=len(body.updates),
+        reveal_count=sum(item.reveal is not None for item in body.updates),
+        accepted_count=sum(item.weight > 0 for item in body.updates),
+        paid_count=sum(item.reward > 0 for item in body.updates),
+        deferred_count=sum(item.deferral_reason is not None for item in body.updates),
+        deferred_amount=sum(item.deferred_reward for item in body.updates),
+        worker_reward=sum(item.reward for item in body.updates),
+        validator_reward=sum(item.reward for item in body.validators),
         passed_audit_count=sum(audit.is_passed for audit in body.audits),
         failed_audit_count=sum(not audit.is_passed for audit in body.audits),
-        vested_amount=sum(item.vested for item in body.transfers),
-        forfeited_amount=sum(item.forfeited for item in body.transfers),
-        refunded_amount=sum(item.refunded for item in body.transfers),
+        **totals,
     )
-    record = replace(record, header=header, body=replace(body, validators=results))
-    record = sign_record(record, pool.secret, pool.machine.pool_id)
-    records = [*study.records[: header.round_number - 1], record]
-    return " ".join(list_problems(pool.genesis_json, records))
+    record = replace(record, header=header, body=body)
+    return sign_record(record, pool.secret, pool.machine.pool_id)
+
+
+def forge_record(study, record, *changes):
+    """Return the problems of the history up to `record`, with its pay and totals adapted."""
+    for path, change in changes:
+        record = change_value(record, path, change)
+    records = [*study.records[: record.header.round_number - 1], adapt_record(study.pool, record)]
+    return " ".join(list_problems(study.pool.genesis_json, records))
 
 
 def find_transfer(study, reason, first_round=2):

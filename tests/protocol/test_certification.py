@@ -10,6 +10,8 @@ from devtools.simulation.checks import find_violations
 from devtools.simulation.pool import start_hostile_round
 from hearthline.protocol import entries
 from hearthline.protocol.committees import tasks
+from hearthline.protocol.committees.costs import count_replay_tokens
+from hearthline.protocol.committees.pay import PayCounter
 from hearthline.protocol.committees.sample_rules import judge_sample, plan_samples
 from hearthline.protocol.committees.votes import split_sketches
 from hearthline.protocol.parameters import Parameters
@@ -293,6 +295,20 @@ def test_false_accusers_are_excluded_and_cost_the_worker_no_pay(accuser_count):
     pool.reserve_slots(WORKERS)
     auditors = {auditor for auditor, _ in list_events(pool, tasks.ReplayAnnounced)}
     assert auditors == set(pool.validator_keys) - set(accusers)
+
+
+def test_replay_is_paid_although_the_other_auditor_of_its_sample_is_absent():
+    pool = CertifyingPool()
+    pool.offline = {pool.validator_keys[0]}
+    body = pool.run_round().body
+    samples, rules = body.evidence.samples, body.challenge.rules
+    assert {len(sample.reports) for sample in samples} == {1, 2}
+    other_evidence = replace(body.evidence, samples=())
+    _, other_units = PayCounter(world.SPEC, body.opening).count_pay(rules, other_evidence)
+    replay_units = count_replay_tokens(world.SPEC, rules.shard_sequence_count)
+    for result in body.validators:
+        count = sum(item.key == result.key for sample in samples for item in sample.reports)
+        assert result.pay_units == other_units[result.key] + count * replay_units
 
 
 def test_refutation_keeps_the_fallback_until_its_audit_passes():

@@ -22,6 +22,15 @@ def is_release(transfer: Transfer, round_number: int) -> bool:
     return is_pass and is_earlier and bool(transfer.released or not transfer.vested)
 
 
+def list_draw_rounds(body: RoundBody) -> dict[tuple[PublicKey, int], int]:
+    """Return the round that drew the auditors of each audit, by its key and audited round."""
+    return {
+        (item.shard.worker, item.round_number): item.draw.round_number
+        for item in body.evidence.audits
+        if item.draw
+    }
+
+
 class ClaimHistory:
     """Follows each key's claims. The records omit when a claim's audit opened."""
 
@@ -55,6 +64,10 @@ class ClaimHistory:
         numbers = (*self._list_rounds(key), *self._unpaid_rounds.get(key, ()))
         return any(number <= last_round for number in numbers)
 
+    def may_have_sample(self, key: PublicKey, audited_round: int) -> bool:
+        """Return whether `key` can still have a claim for its update of `audited_round`."""
+        return audited_round in (*self._list_rounds(key), *self._unpaid_rounds.get(key, ()))
+
     def must_have_claim(self, key: PublicKey, last_round: int) -> bool:
         """Return whether that is certain."""
         uncertain_round = self._uncertain_rounds.get(key, 0)
@@ -67,13 +80,16 @@ class ClaimHistory:
 
         Unless `is_exact`, lost rounds may have paid a part of each claim.
         """
-        number = body.opening.round_number
+        number, draw_rounds = body.opening.round_number, list_draw_rounds(body)
         for transfer in (item for item in body.transfers if is_release(item, number)):
             key, ends = transfer.key, []
             if not transfer.released and transfer.audited_round in self._unpaid_rounds.get(key, ()):
                 del self._unpaid_rounds[key]
                 continue
+            draw_round = draw_rounds.get((key, transfer.audited_round), number)
             for end, award_count, amount in self._list_tranches(transfer):
+                if end and self._shared[key][end - 1].round_number >= draw_round:
+                    continue
                 amount = amount if max_amount is None else min(amount, max_amount)
                 amount = amount if is_exact else min(amount, transfer.released)
                 vested = amount - amount // 2 if award_count > 1 else amount

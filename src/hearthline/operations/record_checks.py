@@ -14,6 +14,7 @@ from hearthline.compat.v1.checks import find_v1_problems
 from hearthline.compat.v4 import record_checks as frozen_checks
 from hearthline.compat.v4.transfer_checks import PendingAmounts as FrozenAmounts
 from hearthline.compat.v4.transfer_checks import compare_values
+from hearthline.compat.v5 import pay as frozen_pay
 from hearthline.compat.v5 import reference as v5_reference
 from hearthline.operations.standing_checks import find_screening_problems
 from hearthline.operations.transfer_checks import (
@@ -22,6 +23,7 @@ from hearthline.operations.transfer_checks import (
     recompute_rewards,
 )
 from hearthline.protocol.committees.evidence import find_evidence_problems
+from hearthline.protocol.committees.pay import iterate_paid_answers
 from hearthline.protocol.committees.penalties import check_penalties
 from hearthline.protocol.crypto import Digest, check_signatures, hash_tagged
 from hearthline.protocol.genesis import Genesis, Job, ModelSpec, compute_pool_id, decode_genesis
@@ -149,7 +151,9 @@ def find_stored_problems(
     yield from _check_step(record)
     yield from find_transfer_problems(body)
     yield from check_penalties(pool_id, record).problems
-    yield from find_evidence_problems(pool_id, job.model, record)
+    is_version_5 = header.protocol_version == v5.VERSION
+    pay_rule = frozen_pay.iterate_paid_answers if is_version_5 else iterate_paid_answers
+    yield from find_evidence_problems(pool_id, job.model, record, pay_rule)
 
 
 def _compute_inheritance(genesis_json: bytes, previous: StoredRecord | None) -> dict[str, object]:

@@ -28,31 +28,59 @@ class TrancheBounds:
     start_indexes: set[int] = field(default_factory=lambda: {0})  # where those may begin
     release_round: int = 0  # of the last passed audit
     is_waived: bool = False  # since then, which hides the tranches' amounts
+    # Since then too: the round in which a separate account or a claim passed, by audited round.
+    other_pass_rounds: dict[int, int] = field(default_factory=dict)
+
+    def may_have_sample(self, audited_round: int, draw_round: int) -> bool:
+        """Return whether an audit that started in `draw_round` can replay `audited_round`."""
+        if audited_round in self.separate_amounts:
+            return True
+        awards = [award for award in self.awards if award.round_number < draw_round]
+        is_covered = audited_round < self.release_round or _covers_round(awards, audited_round)
+        previous_round = max(self.release_round, self.other_pass_rounds.get(audited_round, 0))
+        return is_covered and draw_round > previous_round
 
     def apply_pass(
-        self, round_number: int, parameters: Parameters, pending: int, transfer: Transfer
+        self,
+        round_number: int,
+        draw_round: int,
+        parameters: Parameters,
+        pending: int,
+        transfer: Transfer,
     ) -> int | None:
-        """Return the fewest auditors whose pass makes `transfer` from `pending`, if any does."""
-        awards, vested = self.awards, transfer.vested
-        if amount := self.separate_amounts.pop(transfer.audited_round, 0):
+        """Return the fewest auditors whose pass makes `transfer` from `pending`, if any does.
+
+        The audit covers only awards from before `draw_round`.
+        """
+        awards, vested, audited_round = self.awards, transfer.vested, transfer.audited_round
+        if not self.may_have_sample(audited_round, draw_round):
+            return None
+        if amount := self.separate_amounts.pop(audited_round, 0):
+            self.other_pass_rounds[audited_round] = round_number
             return parameters.first_audit_size if vested == amount else None
         pending -= sum(self.separate_amounts.values())
         totals = [0, *itertools.accumulate(award.amount for award in awards)]
         first_end, last_end = (
             sum(award.round_number <= number for award in awards)
-            for number in (self.release_round, round_number - 1)
+            for number in (self.release_round, draw_round - 1)
         )
         ends, matches = range(first_end, last_end + 1), set()
         for start, end in itertools.product(self.start_indexes, ends):
             held, amount = pending - totals[-1] + totals[start], totals[end] - totals[start]
-            if start <= end and vested in _list_vested_amounts(awards[start:end], amount, held):
+            is_held = held > 0 and audited_round < self.release_round
+            is_sampled = start <= end and (
+                is_held or _covers_round(awards[start:end], audited_round)
+            )
+            if is_sampled and vested in _list_vested_amounts(awards[start:end], amount, held):
                 amounts = (amount, held) if amount else (held, 0)
                 matches.add((end, get_auditor_count(parameters, *amounts)))
         if self.is_waived:
-            matches = {(end, 0) for end in ends}
+            count = min(parameters.audit_size, parameters.first_audit_size)
+            matches = {(end, count) for end in ends if vested <= pending - totals[-1] + totals[end]}
         starts = {end for end, _ in matches} or {first_end, *ends}
         self.awards, self.start_indexes = awards[min(starts) :], {i - min(starts) for i in starts}
         self.release_round, self.is_waived = round_number, False
+        self.other_pass_rounds.clear()
         return min((count for _, count in matches), default=None)
 
     def apply_waiver(self, audited_round: int) -> None:
@@ -81,6 +109,14 @@ class TrancheBounds:
         first_stall_round = (self.release_round or self.awards[0].round_number) + 1
         is_recent = round_number < first_stall_round + RETRY_BACKOFF_FACTOR
         return is_recent and self.awards[start].round_number <= last_round
+
+
+def _covers_round(awards: list[RecordedAward], audited_round: int) -> bool:
+    """Return whether a sample of `awards` can be of `audited_round`. A refund's is any earlier."""
+    return any(
+        audited_round <= item.round_number if item.is_refund else audited_round == item.round_number
+        for item in awards
+    )
 
 
 def _list_vested_amounts(awards: list[RecordedAward], amount: int, held: int) -> Iterator[int]:

@@ -13,7 +13,7 @@ from hearthline.compat.v4 import transfer_checks as frozen_checks
 from hearthline.compat.v5 import refunds as frozen_refunds
 from hearthline.compat.v5 import rewards as frozen_rewards
 from hearthline.operations.budget_checks import BudgetHistory
-from hearthline.operations.claim_checks import ClaimHistory, is_release
+from hearthline.operations.claim_checks import ClaimHistory, is_release, list_draw_rounds
 from hearthline.operations.fallback_checks import FallbackHistory, UpdateId
 from hearthline.operations.refund_checks import RefundHistory
 from hearthline.operations.standing_checks import check_standings
@@ -167,6 +167,7 @@ class PendingAmounts:
         follows_restore, self._last_round = number > self._last_round + 1, number
         self._has_lost_rounds |= follows_restore
         problems = list(self._refunds.check_opening(body.opening, follows_restore=follows_restore))
+        problems += self._check_targets(body)
         counts_before = (self._count_accounts(), self._claims.count_claims())
         separate_keys = select_separate_keys(body.opening, body.updates, *counts_before)
         problems += [*_check_separate_claims(body, separate_keys), *self._check_budget(record)]
@@ -199,6 +200,20 @@ class PendingAmounts:
         if ledger is None and not (is_busy or self._claims.sum_amounts()):
             self._refunds.ledger = frozen_refunds.RefundLedger()  # no period outlasts the audits
         return problems
+
+    def _check_targets(self, body: RoundBody) -> Iterator[str]:
+        """Check that each audit of an earlier round replays an update that awaited one."""
+        number, draw_rounds = body.opening.round_number, list_draw_rounds(body)
+        for target in (item.target for item in body.audits if item.target.round_number < number):
+            key, audited_round = target.shard.worker, target.round_number
+            draw_round = draw_rounds.get((key, audited_round), number)
+            tranches = self._tranches.get(key)
+            is_pending = tranches and tranches.may_have_sample(audited_round, draw_round)
+            if not (is_pending or self._claims.may_have_sample(key, audited_round)):
+                yield (
+                    f"no pay of {key} awaited an audit of round {audited_round} that was drawn "
+                    f"in round {draw_round}"
+                )
 
     def _check_budget(self, record: RoundRecord) -> Iterator[str]:
         """Check the round's budget and its releases, and spend its rewards."""
@@ -273,6 +288,7 @@ class PendingAmounts:
         transfers: list[Transfer],
     ) -> Iterator[str]:
         number, parameters = body.opening.round_number, body.opening.parameters
+        draw_rounds = list_draw_rounds(body)
         self._budget.progress.add_transfers(transfers)
         for transfer in transfers:
             key, reason, vested = transfer.key, transfer.reason, transfer.vested
@@ -287,15 +303,19 @@ class PendingAmounts:
                 tranches.awards.append(RecordedAward(number, transfer.refunded, is_refund=True))
             elif is_release(transfer, number):
                 required_count = parameters.first_audit_size
+                tranches.other_pass_rounds[transfer.audited_round] = number
                 if amount := transfer.released - vested:
                     tranches.awards.append(RecordedAward(number, amount, is_refund=True))
             elif reason is TransferReason.AUDIT_WAIVED and not transfer.released:
+                if not tranches.may_have_sample(transfer.audited_round, number + 1):
+                    yield f"no pay of {key} awaited the waiver of round {transfer.audited_round}"
                 tranches.apply_waiver(transfer.audited_round)
                 later_amount = tranches.sum_unaudited(parameters.last_waived_round)
                 if remainder < later_amount:
                     yield f"the waiver of {key} vests pay of rounds after last_waived_round"
             elif reason is TransferReason.AUDIT_PASSED and transfer.audited_round < number:
-                least_count = tranches.apply_pass(number, parameters, pending, transfer)
+                draw_round = draw_rounds.get((key, transfer.audited_round), number)
+                least_count = tranches.apply_pass(number, draw_round, parameters, pending, transfer)
                 required_count = least_count or 0
                 if least_count is None:
                     yield f"no audit of {key} can vest {vested} of its pending {pending}"

@@ -3,7 +3,6 @@
 from collections.abc import Iterator, Mapping, Sequence
 
 from hearthline.protocol.committees import audits
-from hearthline.protocol.committees.agreement import compute_medians
 from hearthline.protocol.committees.answer_checks import (
     AnswerChecker,
     decode_report,
@@ -22,10 +21,11 @@ from hearthline.protocol.committees.records import (
     AuditEvidence,
     AuditResult,
 )
+from hearthline.protocol.committees.votes import MATCH_DISTANCE, Row, compute_median
 from hearthline.protocol.crypto import Digest, PublicKey, Seed, is_signature_valid
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundBody, RoundRecord
-from hearthline.protocol.shards import Shard
+from hearthline.protocol.shards import Shard, derive_shard_seed
 
 
 class ReplayCounter:
@@ -82,7 +82,8 @@ class AuditChecker(AnswerChecker):
         self._pool_id = pool_id
         rounds = {self._opening.round_number: (self._body.seed, self._opening.validators)}
         self._counter = ReplayCounter(self._body, rounds)
-        self._replays: dict[tuple[int, Shard], tuple[int, list[int]]] = {}
+        self._updates = {update.commit.key: update for update in self._body.updates}
+        self._replays: dict[tuple[int, Shard], tuple[int, list[Row]]] = {}
 
     def iterate_problems(self) -> Iterator[str]:
         """Yield each audit whose result its auditors have not signed."""
@@ -103,29 +104,56 @@ class AuditChecker(AnswerChecker):
         numbers = range(audit.round_number, self._opening.round_number + 1)
         require_evidence(audit.draw and audit.draw.round_number in numbers, "it has no draw")
         require_evidence(self._counter.is_state_seed_valid(audit), "its state_seed is wrong")
-        rows = [decode_report(item, (1, audits.AUDIT_VALUE_COUNT)) for item in audit.reports]
-        self._replays[key] = (self._counter.count_replays(audit), compute_medians(rows)[0].tolist())
+        shape = (1, audits.AUDIT_VALUE_COUNT)
+        rows = [tuple(decode_report(item, shape)[0].tolist()) for item in audit.reports]
+        if audit.round_number == self._opening.round_number:
+            self._check_own_shard(audit.shard)
+        self._replays[key] = (self._counter.count_replays(audit), rows)
+
+    def _check_own_shard(self, shard: Shard) -> None:
+        key = shard.worker
+        expected = key in self._updates and Shard(
+            key,
+            derive_shard_seed(self._body.seed, key),
+            self._updates[key].commit.body.sequence_count,
+        )
+        require_evidence(shard == expected, "it replays no shard that the round has committed")
 
     def _check_audit_results(self) -> None:
         parameters = self._parameters
         for result in self._body.audits:
             target = result.target
             name = f"the audit of {target.shard.worker} in round {target.round_number}"
-            count, row = self._replays.pop((target.round_number, target.shard), (0, []))
+            count, rows = self._replays.pop((target.round_number, target.shard), (0, []))
             require_evidence(
                 count >= self._counter.compute_min_count(result),
                 f"{name} has only {count} signed replays beyond its other drawn auditors",
             )
             tolerance = parameters.audit_tolerance if result.tolerance is None else result.tolerance
-            is_passed = audits.is_replay_matching(tolerance, tuple(row), target.sketch)
+            _check_agreement(name, tolerance, rows)
+            is_passed = audits.is_replay_matching(tolerance, compute_median(rows), target.sketch)
             require_evidence(
                 is_passed == result.is_passed, f"{name} contradicts its signed replays"
             )
-        revealed_keys = {update.commit.key for update in self._body.updates if update.reveal}
-        for number, shard in self._replays:
-            is_unrevealed = (
-                number == self._opening.round_number and shard.worker not in revealed_keys
-            )
-            require_evidence(
-                is_unrevealed, f"the replays of {shard.worker} in round {number} have no result"
-            )
+        # Only a vote on an update that was not revealed ends without a result.
+        min_count = min(audits.compute_failure_margin(parameters), self._counter.majority)
+        for (number, shard), (count, rows) in self._replays.items():
+            name = f"the replays of {shard.worker} in round {number}"
+            is_own = number == self._opening.round_number
+            is_unrevealed = is_own and self._updates[shard.worker].reveal is None
+            require_evidence(is_unrevealed, f"{name} have no result")
+            require_evidence(count >= min_count, f"{name} lead by {count}, expected {min_count}")
+            _check_agreement(name, parameters.audit_tolerance, rows)
+
+
+def _check_agreement(name: str, audit_tolerance: float, rows: Sequence[Row]) -> None:
+    """Require that all `rows` match one of them. A vote compares each pair in one direction."""
+    is_close = audits.build_replay_comparator(audit_tolerance)
+    do_match = any(
+        all(
+            is_close(row, center, MATCH_DISTANCE) or is_close(center, row, MATCH_DISTANCE)
+            for row in rows
+        )
+        for center in rows
+    )
+    require_evidence(do_match, f"{name}: the counted replays do not match")

@@ -11,7 +11,7 @@ from hearthline.protocol.committees.answer_checks import (
 )
 from hearthline.protocol.committees.audit_checks import AuditChecker
 from hearthline.protocol.committees.committees import compute_max_suspended_count
-from hearthline.protocol.committees.pay import iterate_paid_answers
+from hearthline.protocol.committees.pay import PayRule, iterate_paid_answers
 from hearthline.protocol.committees.records import (
     Answers,
     Evidence,
@@ -23,13 +23,15 @@ from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundRecord
 
 
-def find_evidence_problems(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> list[str]:
+def find_evidence_problems(
+    pool_id: Digest, spec: ModelSpec, record: RoundRecord, pay_rule: PayRule = iterate_paid_answers
+) -> list[str]:
     """Return each result of `record` that the validators drawn for it have not signed."""
     body = record.body
     if [result.key for result in body.validators] != list(body.opening.validators):
         return ["the validators' results are not those of the opening's validators"]
     if record.header.abandon_reason is None and body.validators:
-        return list(_iterate_problems(pool_id, spec, record))
+        return list(_iterate_problems(pool_id, spec, record, pay_rule))
     has_outcomes = (
         body.audits
         or record.header.step_losses
@@ -40,7 +42,9 @@ def find_evidence_problems(pool_id: Digest, spec: ModelSpec, record: RoundRecord
     return ["an abandoned round has measurements, audits, losses or pay"] if has_outcomes else []
 
 
-def _iterate_problems(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
+def _iterate_problems(
+    pool_id: Digest, spec: ModelSpec, record: RoundRecord, pay_rule: PayRule
+) -> Iterator[str]:
     evidence = record.body.evidence
     of_audits = Evidence(audits=evidence.audits, penalized_reports=evidence.penalized_reports)
     if not record.body.score_batches and evidence != of_audits:
@@ -49,13 +53,15 @@ def _iterate_problems(pool_id: Digest, spec: ModelSpec, record: RoundRecord) -> 
     yield from ScoreChecker(spec, record).iterate_problems()
     yield from AuditChecker(pool_id, spec, record).iterate_problems()
     yield from SampleChecker(pool_id, spec, record).iterate_problems()
-    yield from _TotalsChecker(spec, record).iterate_problems(pool_id)
+    yield from _TotalsChecker(spec, record).iterate_problems(pool_id, pay_rule)
 
 
 class _TotalsChecker(AnswerChecker):
-    def iterate_problems(self, pool_id: Digest) -> Iterator[str]:
+    def iterate_problems(self, pool_id: Digest, pay_rule: PayRule) -> Iterator[str]:
         yield from run_checks(
-            self._check_step_losses, self._check_evaluation_loss, lambda: self._check_pay(pool_id)
+            self._check_step_losses,
+            self._check_evaluation_loss,
+            lambda: self._check_pay(pool_id, pay_rule),
         )
 
     def _decode_loss(self, answers: Answers, vote_index: int, input_digest: Digest) -> int:
@@ -90,13 +96,13 @@ class _TotalsChecker(AnswerChecker):
             self._header.evaluation_loss == loss, f"the signed evaluation loss is {loss}"
         )
 
-    def _check_pay(self, pool_id: Digest) -> None:
+    def _check_pay(self, pool_id: Digest, pay_rule: PayRule) -> None:
         number = self._opening.round_number
         is_current = all(claim.body.round_number == number for claim in self._evidence.sums)
         require_evidence(is_current, "a sum belongs to another round")
         pay_units: Counter[PublicKey] = Counter()
         seen = set()
-        answers = list(iterate_paid_answers(self._spec, self._opening, self._rules, self._evidence))
+        answers = list(pay_rule(self._spec, self._opening, self._rules, self._evidence))
         results = check_signatures(pool_id, [answer for answer, _ in answers])
         for (answer, units), is_signed in zip(answers, results, strict=True):
             identity = (answer.key, answer.body.round_number, answer.body.task_id)

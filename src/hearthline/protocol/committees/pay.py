@@ -1,7 +1,7 @@
 """Validators' pay units, which follow from the signed answers in a round's evidence."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 from msgspec.structs import replace
 
@@ -13,7 +13,7 @@ from hearthline.protocol.committees.costs import (
 )
 from hearthline.protocol.committees.messages import Report, SumClaim, are_rows_valid
 from hearthline.protocol.committees.records import Evidence, SampleEvidence
-from hearthline.protocol.committees.sample_rules import find_agreeing_rows, plan_samples
+from hearthline.protocol.committees.sample_rules import find_agreeing_rows
 from hearthline.protocol.committees.step_search import compute_step_part_count
 from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.genesis import ModelSpec
@@ -21,25 +21,30 @@ from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.scoring.measurements import ScoringRules
 
 SignedAnswer = Signed[Report] | Signed[SumClaim]
+PayRule = Callable[
+    [ModelSpec, RoundOpening, ScoringRules, Evidence], Iterator[tuple[SignedAnswer, int]]
+]
 _Totals = tuple[Counter[PublicKey], Counter[PublicKey]]  # of answers and of pay units
 
 
-def _list_paid_replays(opening: RoundOpening, sample: SampleEvidence) -> list[Signed[Report]]:
-    """Return the agreeing reports of `sample`, if they are from most of its auditors."""
+def list_paid_replays(opening: RoundOpening, sample: SampleEvidence) -> list[Signed[Report]]:
+    """Return the agreeing reports of `sample`, if they are most of its reports."""
     parameters, shape = opening.parameters, (1, AUDIT_VALUE_COUNT)
     reports = [item for item in sample.reports if are_rows_valid(item.body.values, shape)]
     indexes = find_agreeing_rows(parameters.audit_tolerance, list(map(decode_replay, reports)))
-    auditor_count = plan_samples(parameters, len(opening.validators)).auditor_count
-    return [reports[index] for index in indexes] if 2 * len(indexes) > auditor_count else []
+    return [reports[index] for index in indexes] if 2 * len(indexes) > len(reports) else []
 
 
 def iterate_paid_answers(
     spec: ModelSpec, opening: RoundOpening, rules: ScoringRules, evidence: Evidence
 ) -> Iterator[tuple[SignedAnswer, int]]:
-    """Yield every answer in `evidence` with its pay units: the tokens that it took."""
+    """Yield every answer in `evidence` with its pay units: the tokens that it took.
+
+    A sum takes none. The number of sums follows from timing, so no record could justify their pay.
+    """
     measure_tokens, row_tokens = rules.tokens_per_update, rules.row_tokens_per_update
     step_tokens = spec.batch_token_count // compute_step_part_count(spec, opening)
-    groups: list[tuple[Iterable[SignedAnswer], int]] = [(evidence.sums, measure_tokens)]
+    groups: list[tuple[Iterable[SignedAnswer], int]] = [(evidence.sums, 0)]
     groups += [(claims, count_gradient_tokens(spec)) for claims in evidence.gradients]
     for leaf in evidence.leaves:
         token_count = leaf.screened_count * (measure_tokens + row_tokens)
@@ -50,7 +55,7 @@ def iterate_paid_answers(
         groups.append((task.answers.reports, token_count * len(task.update_indexes)))
     for sample in evidence.samples:  # the whole shard is trained before its commitment is known
         token_count = count_replay_tokens(spec, opening.procedure.shard_sequence_count)
-        groups.append((_list_paid_replays(opening, sample), token_count))
+        groups.append((list_paid_replays(opening, sample), token_count))
     for vote in evidence.confirmed_votes:
         groups.append((vote.reports, count_replay_tokens(spec, vote.shard.sequence_count)))
     groups += [(answers.reports, step_tokens) for answers in evidence.steps]

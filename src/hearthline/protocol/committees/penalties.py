@@ -95,7 +95,8 @@ class _AnswerIndex:
             return not is_slashed and _get_content(answer) not in contents
         if isinstance(body, SumClaim):
             accepted = self._sums.get((body.task_id, body.input_digest))
-            return accepted.body.digest != body.digest if accepted else None
+            # Only storage's secret checksum shows which of two sums is wrong.
+            return False if accepted and accepted.body.digest == body.digest else None
         if (task := self._update_tasks.get(body.task_id)) is None:
             return None
         if is_slashed:

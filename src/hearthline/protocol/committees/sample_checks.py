@@ -157,12 +157,20 @@ class SampleChecker(AnswerChecker):
             {item.shard.worker for item in self._evidence.confirmed_votes},
             0,
         )
+        number = self._opening.round_number
+        voted_keys = {x.shard.worker for x in self._evidence.audits if x.round_number == number}
+        is_distinct = len(confirmed_keys) == len(self._evidence.confirmed_votes)
+        require_evidence(is_distinct, "an update has two confirmed votes")
         for key, update in self._updates.items():
             if key in self._sampled_keys:
                 continue
             is_eligible = update.standing is Standing.ELIGIBLE
-            may_have_vote = self._is_replayed and update.reveal is not None
+            may_have_vote = self._is_replayed
             may_have_vote &= not (self._sampled_keys and update.standing.is_vetted)
+            vote_count += update.replay is not None or key in voted_keys
+            if may_have_vote:
+                voted_keys.discard(key)
+            may_have_vote &= update.reveal is not None
             must_have_vote = may_have_vote and (self._is_covered or is_eligible)
             expected: list[ReplayVerdict | None] = [] if must_have_vote else [None]
             if may_have_vote and key in verdicts:
@@ -175,8 +183,8 @@ class SampleChecker(AnswerChecker):
                 update.replay in expected,
                 f"the replay of {key} is {update.replay}, expected {expected[0]}",
             )
-            vote_count += update.replay is not None
-        require_evidence(not verdicts, f"the round cannot have audited {sorted(verdicts)}")
+        extra_keys = sorted(voted_keys.union(verdicts))
+        require_evidence(not extra_keys, f"the round cannot have audited {extra_keys}")
         require_evidence(
             vote_count <= self._covered_count,
             f"{vote_count} updates have votes, but the budget covers {self._covered_count}",

@@ -292,12 +292,14 @@ class ScoreChecker(AnswerChecker):
             self._check_signers(claims, set(self._indexes.values()), lambda _: input_digest)
         )
         order = self._draws.iterate_gradient_voters(index, len(batches))
-        changes = (1 if item in signers else -(item not in self._suspended) for item in order)
+        changes = [1 if item in signers else -(item not in self._suspended) for item in order]
+        last_count = max((i for i, change in enumerate(changes, 1) if change > 0), default=0)
         # An inconclusive vote ends with a majority of `jury_size` draws.
         is_decided = len(signers) >= self._majority or any(
             margin
             >= (1 if count >= self._parameters.jury_size else self._parameters.committee_size)
             for count, margin in enumerate(itertools.accumulate(changes), 1)
+            if count >= last_count
         )
         require_evidence(is_decided, "too few of the drawn validators signed an upload")
 

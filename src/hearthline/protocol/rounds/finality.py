@@ -74,7 +74,14 @@ def finalize_round(
 
 
 def _discard_outcomes(results: CommitteeResults) -> CommitteeResults:
-    """Remove whatever moves money: the fault that stopped the round may have falsified it."""
+    """Remove whatever moves money: the fault that stopped the round may have falsified it.
+
+    The audits continue in the next round, whose auditors could copy any published replay.
+    """
+    evidence = results.evidence
+    digests = {audit.reports[0].body.input_digest for audit in evidence.audits}
+    reports = tuple(x for x in evidence.penalized_reports if x.body.input_digest not in digests)
+    results = results._replace(evidence=replace(evidence, audits=(), penalized_reports=reports))
     validators = [replace(item, pay_units=0, is_slashable=False) for item in results.validators]
     results = results._replace(validators=validators, audits=[], unfinished_audits=[])
     return results._replace(sample_disputes={}, fallback_reason=None, reference_limits=None)
