@@ -7,8 +7,8 @@ committees in which they have the most members.
 import argparse
 
 from devtools.simulation.checks import is_captured
-from hearthline.operations.risk import compute_leaf_risk
 from hearthline.protocol.committees.draws import Draws
+from hearthline.protocol.committees.sizes import compute_leaf_risk
 from hearthline.protocol.crypto import hash_tagged
 from hearthline.protocol.parameters import Parameters
 

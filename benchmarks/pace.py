@@ -20,7 +20,7 @@ from hearthline.operations.pace_defaults import (
     fit_windows,
 )
 from hearthline.operations.pay_defaults import fit_pay_defaults
-from hearthline.operations.risk import fit_committee_size
+from hearthline.protocol.committees.sizes import fit_committee_size
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.scoring.measurements import GRADIENT_PASS_COST
 from hearthline.protocol.training.procedure import TRAINING_SHARE

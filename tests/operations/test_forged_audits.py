@@ -3,8 +3,9 @@
 import pytest
 from msgspec.structs import replace
 
-from devtools.pay_study import FALSE_WORK, HONEST_WORK
+from devtools.pay_study import FALSE_WORK, HONEST_WORK, Work
 from devtools.simulation import world
+from devtools.simulation.histories import list_problems
 from hearthline.protocol import entries
 from hearthline.protocol.committees.audit_draws import list_auditor_order
 from hearthline.protocol.committees.audits import AUDIT_VALUE_COUNT
@@ -174,3 +175,16 @@ def test_abandoned_round_publishes_no_replay_of_an_audit_that_continues():
     assert pool.machine.committees.list_passed_targets()
     pool.propose_entry(entries.AbandonRound(2, "test"))
     assert pool.run_until_final().body.evidence.audits == ()
+
+
+def test_restore_does_not_excuse_a_lower_release_of_a_later_claim():
+    study = create_study(13, replays_per_validator=2)
+    first = study.run_round({})
+    study.pool.propose_entry(entries.SkipRounds(3))
+    second = study.run_round(dict.fromkeys(WORKERS, Work(gain_ratio=-1)))
+    record = study.run_round({})
+    assert list_problems(study.pool.genesis_json, [first, second, record]) == []
+    assert record.body.transfers[0].released > 1
+    change = ("body.transfers.0", lambda item: replace(item, vested=1, released=1))
+    forged = adapt_record(study.pool, change_value(record, *change))
+    assert "releases 1" in " ".join(list_problems(study.pool.genesis_json, [first, second, forged]))

@@ -23,6 +23,7 @@ from hearthline.protocol.rounds.established import WorkerStanding
 from hearthline.protocol.scoring.credit import compute_credit
 from tests.protocol.test_evidence import change_value
 from tests.protocol.test_pay import create_study
+from tests.protocol.test_reference_limits import apply_aliases
 from tests.support.committees import run_hostile_round
 from tests.support.operations import sign_record
 from tests.support.simulation import create_pool
@@ -339,10 +340,6 @@ def test_waivers_and_absent_auditors_verify():
     study.run_remaining_audits()
     assert find_transfer(study, TransferReason.AUDIT_WAIVED)
     assert list_problems(study.pool.genesis_json, study.records) == []
-
-
-def apply_aliases(function, aliases):
-    return lambda digest: function(aliases.get(digest, digest))
 
 
 def test_abandoned_round_with_equal_updates_verifies(monkeypatch):

@@ -21,10 +21,10 @@ from hearthline.operations.replay_defaults import (
     fit_replay_count,
     list_replay_warnings,
 )
-from hearthline.operations.risk import fit_committee_size
 from hearthline.operations.upgrade import list_upgrade_warnings
 from hearthline.pool.config_editing import override_parameters
 from hearthline.protocol.committees.replays import count_announced_replays
+from hearthline.protocol.committees.sizes import fit_committee_size
 from hearthline.protocol.genesis import TensorSpec
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.records import Stake

@@ -13,8 +13,9 @@ from hypothesis import strategies as st
 
 from devtools.simulation.checks import count_wrong_scores, is_captured
 from devtools.simulation.pool import start_hostile_round
-from hearthline.operations.risk import compute_leaf_risk, compute_vote_risk
+from hearthline.operations.risk import compute_vote_risk
 from hearthline.protocol.committees.draws import Draws
+from hearthline.protocol.committees.sizes import compute_leaf_risk
 from hearthline.protocol.crypto import derive_seed, hash_tagged
 from hearthline.protocol.parameters import Parameters
 from tests.support.committees import predict_draws, run_until

@@ -8,7 +8,9 @@ from devtools.simulation import world
 from devtools.simulation.histories import list_problems
 from devtools.simulation.pool import SimulatedPool
 from devtools.simulation.timing import Timing
+from hearthline.protocol.scoring.measurements import ZeroReason
 from hearthline.protocol.training.procedure import TrainingConfig
+from tests.protocol.test_reference_limits import apply_aliases
 from tests.support.committees import finish_round
 from tests.support.simulation import build_parameters
 
@@ -25,11 +27,8 @@ def alias_copies(monkeypatch, rng):
         for key, content in contents.items()
     }
 
-    def apply_aliases(function):
-        return lambda digest: function(aliases.get(digest, digest))
-
     for name in ("get_checksum", "compute_update_sketch"):
-        monkeypatch.setattr(world, name, apply_aliases(getattr(world, name)))
+        monkeypatch.setattr(world, name, apply_aliases(getattr(world, name), aliases))
     return contents
 
 
@@ -54,4 +53,25 @@ def test_equal_values_count_once_and_nobody_is_penalized(monkeypatch, has_previe
         for item in record.body.updates
         if item.commit.key not in contents and item.measurement.gain > 0
     }
+    assert list_problems(pool.genesis_json, [record]) == []
+
+
+@pytest.mark.parametrize("seed", range(2))
+def test_open_training_pays_and_merges_equal_values_once(monkeypatch, seed):
+    training = TrainingConfig(shard_sequence_count=16, mode="open")
+    parameters = build_parameters(reveal_window_ms=30_000, training=training, grace_ms=5000)
+    pool = SimulatedPool(20, parameters, seed, Timing(straggler_ms=1000))
+    originals = [world.compute_update_digest(1, key) for key in WORKERS[:3]]
+    aliases = {
+        world.compute_update_digest(1, key): originals[index % 3]
+        for index, key in enumerate(WORKERS[50:])
+    }
+    for name in ("get_checksum", "compute_update_sketch", "compute_true_measurement"):
+        monkeypatch.setattr(world, name, apply_aliases(getattr(world, name), aliases))
+    pool.start_round(WORKERS)
+    record = finish_round(pool)
+    paid = [item for item in record.body.updates if item.reward or item.weight]
+    assert len({world.get_checksum(item.reveal.digest) for item in paid}) == len(paid)
+    assert {item.commit.key for item in paid} <= set(WORKERS[:50])
+    assert sum(item.zero_reason is ZeroReason.DUPLICATE for item in record.body.updates) >= 50
     assert list_problems(pool.genesis_json, [record]) == []

@@ -9,6 +9,7 @@ from devtools.pay_study import PayStudy, Work
 from devtools.simulation import world
 from devtools.simulation.histories import list_problems
 from hearthline.bench.coalition.view import build_typical_measurement
+from hearthline.operations.credit_checks import list_equality_claims
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.entries import AddData
 from hearthline.protocol.scoring.decisions import NoWeightReason
@@ -42,15 +43,34 @@ def score_reference_last(pool):
     release_entries(pool, held)
 
 
-def run_open_round(keys=KEYS, *, is_shard_test_on=False, honest=TYPICAL, is_late=False, **options):
-    """Return a pool and a round with one copy."""
+def apply_aliases(function, aliases):
+    return lambda digest: function(aliases.get(digest, digest))
+
+
+def run_open_round(
+    keys=KEYS,
+    *,
+    is_shard_test_on=False,
+    honest=TYPICAL,
+    is_late=False,
+    original_key=None,
+    **options,
+):
+    """Return a pool and a round with one copy, which has the values of `original_key`, if any."""
     copy_digest = world.compute_update_digest(1, COPY_KEY, "copy")
+    aliases = {copy_digest: world.compute_update_digest(1, original_key)} if original_key else {}
+    functions = {
+        name: apply_aliases(getattr(world, name), aliases)
+        for name in ("get_checksum", "compute_update_sketch")
+    }
 
     def measure_update(digest):
         return honest._replace(excess=0) if digest == copy_digest else honest
 
     reference = replace(world.REFERENCE, excess=world.REFERENCE.excess * is_shard_test_on)
-    with mock.patch.multiple(world, REFERENCE=reference, compute_true_measurement=measure_update):
+    with mock.patch.multiple(
+        world, REFERENCE=reference, compute_true_measurement=measure_update, **functions
+    ):
         training = TrainingConfig(mode="open")
         pool = create_pool(8, training=training, reference_workers=(REFERENCE_KEY,))
         pool.reserve_slots(keys)
@@ -98,11 +118,50 @@ def test_excess_near_its_standard_error_takes_only_the_weight_of_a_copy():
     ],
     ids=["no excess", "unrevealed", "partial"],
 )
-def test_copy_is_paid_unless_a_full_reference_update_has_an_excess(options):
-    """This is a limit of open training: nothing then distinguishes a copy."""
-    _, record = run_open_round(**options)
+def test_equal_copy_is_not_paid_although_no_reference_update_sets_a_limit(options):
+    keys = [REFERENCE_KEY, *HONEST_KEYS, COPY_KEY]
+    _, record = run_open_round(keys, original_key=HONEST_KEYS[0], **options)
+    results = get_results(record)
     assert record.header.reference_limits is None
-    assert all(get_results(record)[key].reward for key in (COPY_KEY, *HONEST_KEYS))
+    assert all(results[key].reward and results[key].weight for key in HONEST_KEYS)
+    result = results[COPY_KEY]
+    assert (result.zero_reason, result.reward, result.weight) == (ZeroReason.DUPLICATE, 0, 0)
+
+
+@pytest.mark.parametrize(
+    ("original_key", "options"),
+    [
+        (HONEST_KEYS[-1], {"unrevealed": [REFERENCE_KEY]}),
+        (REFERENCE_KEY, {"honest": TYPICAL._replace(excess=0)}),
+    ],
+    ids=["larger excess", "reference"],
+)
+def test_copy_that_commits_first_takes_no_pay_of_its_original(original_key, options):
+    keys = [COPY_KEY, REFERENCE_KEY, *HONEST_KEYS]
+    _, record = run_open_round(keys, original_key=original_key, **options)
+    results = get_results(record)
+    assert record.body.updates[0] == results[COPY_KEY]
+    assert results[COPY_KEY].zero_reason is ZeroReason.DUPLICATE
+    assert results[original_key].reward == results[HONEST_KEYS[0]].reward > 0
+
+
+@pytest.mark.parametrize(
+    ("groups", "expected"),
+    [((), "zero_reason"), (((2, 1),), "in order"), (((1, 2), (2, 3)), "not distinct")],
+)
+def test_verify_checks_the_groups_of_equal_updates(groups, expected):
+    pool, record = run_open_round(original_key=HONEST_KEYS[0], unrevealed=[REFERENCE_KEY])
+    pairs, distinct_indexes = list_equality_claims(record.body)
+    assert (pairs, distinct_indexes) == ([(2, 1)], list(range(2, len(KEYS))))
+    record = change_value(record, "body.evidence.equal_updates", lambda _: groups)
+    record = sign_record(record, pool.secret, pool.machine.pool_id)
+    assert expected in " ".join(list_problems(pool.genesis_json, [record]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="open-training-pays-equal-updates")
+def test_changed_copy_is_not_paid_without_a_reference_update():
+    _, record = run_open_round(unrevealed=[REFERENCE_KEY])
+    assert not get_results(record)[COPY_KEY].reward
 
 
 @pytest.mark.parametrize("min_excess", [None, 1])

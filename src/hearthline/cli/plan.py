@@ -37,7 +37,7 @@ def plan_deployment(
         ),
     ] = None,
     committee_size: Annotated[
-        int | None, typer.Option(min=4, max=64, help="Seats per leaf, if not the default.")
+        int | None, typer.Option(min=4, max=64, help="Minimum seats per leaf.")
     ] = None,
     evaluation_s: Annotated[
         float, typer.Option(min=0.001, max=1e6, help="Seconds per evaluation.")
@@ -72,8 +72,8 @@ def plan_deployment(
     from hearthline.operations.pay_defaults import count_expected_workers, fit_pay_defaults
     from hearthline.operations.plan import compute_plan, estimate_shard_size
     from hearthline.operations.plan_loads import Deployment
-    from hearthline.operations.risk import fit_committee_size
     from hearthline.pool.config_editing import list_assigned_names, override_parameters
+    from hearthline.protocol.committees.sizes import fit_committee_size
     from hearthline.protocol.parameters import Parameters
 
     defaults = Parameters()
@@ -85,8 +85,6 @@ def plan_deployment(
         validator_bytes_per_s=validator_mbit * 125_000,
         storage_bytes_per_s=storage_mbit * 125_000,
     )
-    if committee_size is None:
-        parameters = fit_committee_size(parameters, validators)
     deployment = Deployment(
         worker_count=workers,
         validator_count=validators,
@@ -104,7 +102,7 @@ def plan_deployment(
         sequence_length=sequence_length,
         batch_sequence_count=batch_sequence_count,
     )
-    parameters = override_parameters(parameters, assignments or [])
+    parameters = fit_committee_size(override_parameters(parameters, assignments or []), validators)
     fixed_names = list_assigned_names(assignments or [])
     if "shard_sequence_count" not in fixed_names:
         shard_size = estimate_shard_size(deployment.spec, parameters, validators, fixed_names)

@@ -41,7 +41,15 @@ class ClaimHistory:
         self._waived_amounts: Counter[PublicKey] = Counter()
         self._unpaid_rounds: dict[PublicKey, set[int]] = {}  # one of which may have a claim of 0
         self._uncertain_rounds: dict[PublicKey, int] = {}  # the last whose claims may be gone
+        self._restored_keys: set[PublicKey] = set()  # whose claims lost rounds may have paid
         self._false_claim_count = 0
+
+    def start_round(self, *, follows_restore: bool) -> None:
+        """Note whose claims a restore may have lowered, until each of those keys has none."""
+        if follows_restore or self._restored_keys:
+            keys = {*self._shared, *self._separate, *self._waived_amounts}
+            keys = {key for key in keys if self._list_rounds(key) or key in self._waived_amounts}
+            self._restored_keys = keys if follows_restore else keys & self._restored_keys
 
     def sum_amounts(self) -> int:
         """Return the most that can be deferred."""
@@ -78,7 +86,7 @@ class ClaimHistory:
     ) -> Iterator[str]:
         """Apply the round's passed audits of claims. Version 5 released at most `max_amount`.
 
-        Unless `is_exact`, lost rounds may have paid a part of each claim.
+        Unless `is_exact`, the round may have released only a part of each claim.
         """
         number, draw_rounds = body.opening.round_number, list_draw_rounds(body)
         for transfer in (item for item in body.transfers if is_release(item, number)):
@@ -91,7 +99,8 @@ class ClaimHistory:
                 if end and self._shared[key][end - 1].round_number >= draw_round:
                     continue
                 amount = amount if max_amount is None else min(amount, max_amount)
-                amount = amount if is_exact else min(amount, transfer.released)
+                if not is_exact or key in self._restored_keys:
+                    amount = min(amount, transfer.released)
                 vested = amount - amount // 2 if award_count > 1 else amount
                 if (transfer.released, transfer.vested) == (amount, vested):
                     ends.append(end)
@@ -104,9 +113,7 @@ class ClaimHistory:
             if max_amount is not None:
                 max_amount -= transfer.released
 
-    def add_claims(
-        self, body: RoundBody, is_proven: Callable[[PublicKey], bool], *, is_exact: bool
-    ) -> Iterator[str]:
+    def add_claims(self, body: RoundBody, is_proven: Callable[[PublicKey], bool]) -> Iterator[str]:
         """Add the round's claims, and remove those of the keys that have failed an audit."""
         opening, number = body.opening, body.opening.round_number
         is_version_5 = opening.protocol_version == v5.VERSION
@@ -128,13 +135,11 @@ class ClaimHistory:
             if transfer.reason is TransferReason.AUDIT_FAILED:
                 key, amount = transfer.key, transfer.dropped
                 expected = self._waived_amounts.pop(key, 0) + self._sum_claims(key)
-                if not (is_version_5 or self._is_match(key, amount, expected, is_exact)):
+                if not (is_version_5 or self._is_match(key, amount, expected)):
                     yield f"the failed audit of {key} drops {amount} of its deferred {expected}"
                 self._remove_claims(key)
 
-    def end_unaudited_claims(
-        self, body: RoundBody, kept_keys: Set[PublicKey], *, is_exact: bool
-    ) -> Iterator[str]:
+    def end_unaudited_claims(self, body: RoundBody, kept_keys: Set[PublicKey]) -> Iterator[str]:
         """Apply the round's waived and expired claims. No claim of `kept_keys` expires."""
         opening, inputs = body.opening, body.refund_inputs
         last_waived_round = opening.parameters.last_waived_round
@@ -143,16 +148,16 @@ class ClaimHistory:
             if transfer.reason is TransferReason.AUDIT_WAIVED and transfer.released:
                 key, amount = transfer.key, transfer.released
                 if key in kept_keys and key in self._waived_amounts:
-                    is_valid = self._is_match(key, amount, self._waived_amounts[key], is_exact)
+                    is_valid = self._is_match(key, amount, self._waived_amounts[key])
                     del self._waived_amounts[key]
                     if is_valid:
                         continue
-                if not self._remove_waived_claim(transfer, last_waived_round, is_exact):
+                if not self._remove_waived_claim(transfer, last_waived_round):
                     yield f"no waived claim of {key} releases {amount}"
         for key, number, amount in inputs.waived_claims:
             self._waived_amounts[key] += amount
             transfer = Transfer(key, 0, 0, TransferReason.AUDIT_WAIVED, number, released=amount)
-            if not self._remove_waived_claim(transfer, last_waived_round, is_exact):
+            if not self._remove_waived_claim(transfer, last_waived_round):
                 yield f"{key} has no waived claim of {amount}"
         last_round = compute_last_expiring_round(opening, self._false_claim_count)
         is_version_5 = opening.protocol_version == v5.VERSION
@@ -164,9 +169,9 @@ class ClaimHistory:
             )
             if is_version_5:
                 yield from self._expire_version_5_claim(opening, key, is_expirable)
-            elif is_expirable and self._is_match(key, amount or 0, self._sum_claims(key), is_exact):
+            elif is_expirable and self._is_match(key, amount or 0, self._sum_claims(key)):
                 self._remove_claims(key)
-            elif not self._remove_refuted_claims(key, amount or 0, last_waived_round, is_exact):
+            elif not self._remove_refuted_claims(key, amount or 0, last_waived_round):
                 yield f"no claim of {key} can expire"
 
     def _expire_version_5_claim(
@@ -181,13 +186,13 @@ class ClaimHistory:
         else:
             self._shared.pop(key, None)
 
-    def _remove_waived_claim(self, transfer: Transfer, last_round: int, is_exact: bool) -> bool:
+    def _remove_waived_claim(self, transfer: Transfer, last_round: int) -> bool:
         """Return whether `transfer` has the amount of a claim that ends by `last_round`."""
         key, number = transfer.key, transfer.audited_round
         ends = [
             end
             for end, _, amount in self._list_tranches(transfer)
-            if self._is_match(key, transfer.released, amount, is_exact)
+            if self._is_match(key, transfer.released, amount)
             and (self._shared[key][end - 1].round_number if end else number) <= last_round
         ]
         if ends and self._separate[key].pop(number, None) is None:
@@ -196,9 +201,7 @@ class ClaimHistory:
                 self._uncertain_rounds[key] = max(last_round, self._uncertain_rounds.get(key, 0))
         return bool(ends)
 
-    def _remove_refuted_claims(
-        self, key: PublicKey, amount: int, last_round: int, is_exact: bool
-    ) -> bool:
+    def _remove_refuted_claims(self, key: PublicKey, amount: int, last_round: int) -> bool:
         """Return whether refuted samples of rounds up to `last_round` have claims of `amount`."""
         claims = self._separate[key]
         numbers = [x for x in claims if x <= last_round and (key, x) in self._refuted_ids]
@@ -207,10 +210,10 @@ class ClaimHistory:
         if len(numbers) > 1:
             self._uncertain_rounds[key] = max(last_round, self._uncertain_rounds.get(key, 0))
             return True
-        return self._is_match(key, amount, claims.pop(numbers[0]), is_exact)
+        return self._is_match(key, amount, claims.pop(numbers[0]))
 
-    def _is_match(self, key: PublicKey, amount: int, max_amount: int, is_exact: bool) -> bool:
-        is_certain = is_exact and key not in self._uncertain_rounds
+    def _is_match(self, key: PublicKey, amount: int, max_amount: int) -> bool:
+        is_certain = key not in self._restored_keys and key not in self._uncertain_rounds
         return amount == max_amount if is_certain else 0 <= amount <= max_amount
 
     def _remove_claims(self, key: PublicKey) -> None:

@@ -31,7 +31,6 @@ from hearthline.operations.pace_defaults import (
 )
 from hearthline.operations.pay_defaults import fit_pay_defaults
 from hearthline.operations.progress import ProgressReporter
-from hearthline.operations.risk import fit_committee_size
 from hearthline.pool import directory as layout
 from hearthline.pool.config import PoolConfig, write_config
 from hearthline.pool.directory import PoolDirectory
@@ -39,6 +38,7 @@ from hearthline.pool.files import fill_empty_directory, write_atomically, write_
 from hearthline.pool.keys import load_or_create_key
 from hearthline.pool.training_set import sample_training_rows
 from hearthline.protocol.arithmetic.tensors import encode_model, encode_tokens
+from hearthline.protocol.committees.sizes import fit_committee_size
 from hearthline.protocol.crypto import PublicKey, derive_signing_key, get_public_key
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import Configuration, Genesis, Job, ModelSpec

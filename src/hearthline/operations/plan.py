@@ -26,7 +26,6 @@ from hearthline.operations.replay_defaults import (
 )
 from hearthline.operations.risk import (
     compute_false_weight_bound,
-    compute_leaf_risk,
     compute_vote_risk,
 )
 from hearthline.protocol.arithmetic.previews import limit_default_shard
@@ -35,6 +34,7 @@ from hearthline.protocol.committees.costs import PRODUCT_TOKEN_COUNT, count_repl
 from hearthline.protocol.committees.draws import compute_committee_count
 from hearthline.protocol.committees.replays import count_announced_replays, count_covered_updates
 from hearthline.protocol.committees.sample_rules import plan_samples
+from hearthline.protocol.committees.sizes import compute_leaf_risk
 from hearthline.protocol.committees.step_search import MAX_STEP_PART_COUNT
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import ModelSpec

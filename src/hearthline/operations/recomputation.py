@@ -160,7 +160,7 @@ async def check_duplicates(
             groups[measurement.norm, measurement.gain].append(index)
     for indexes in (group for group in groups.values() if len(group) > 1):
         if len({await hash_values(index) for index in indexes}) < len(indexes):
-            raise HearthlineError(f"two of the weighted updates {indexes} have equal values")
+            raise HearthlineError(f"two of the paid updates {indexes} have equal values")
 
 
 def _compute_preview_digest(

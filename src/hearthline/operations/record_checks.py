@@ -16,6 +16,7 @@ from hearthline.compat.v4.transfer_checks import PendingAmounts as FrozenAmounts
 from hearthline.compat.v4.transfer_checks import compare_values
 from hearthline.compat.v5 import pay as frozen_pay
 from hearthline.compat.v5 import reference as v5_reference
+from hearthline.operations.credit_checks import find_credit_problems
 from hearthline.operations.standing_checks import find_screening_problems
 from hearthline.operations.transfer_checks import (
     PendingAmounts,
@@ -25,6 +26,7 @@ from hearthline.operations.transfer_checks import (
 from hearthline.protocol.committees.evidence import find_evidence_problems
 from hearthline.protocol.committees.pay import iterate_paid_answers
 from hearthline.protocol.committees.penalties import check_penalties
+from hearthline.protocol.committees.sizes import fit_committee_size
 from hearthline.protocol.crypto import Digest, check_signatures, hash_tagged
 from hearthline.protocol.genesis import Genesis, Job, ModelSpec, compute_pool_id, decode_genesis
 from hearthline.protocol.ledger.refunds import RefundInputs
@@ -43,9 +45,8 @@ from hearthline.protocol.records import (
 )
 from hearthline.protocol.rounds.admission import compute_cutoff_ms
 from hearthline.protocol.rounds.windows import compute_deadlines
-from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.decisions import Standing
-from hearthline.protocol.scoring.measurements import Reference, ZeroReason
+from hearthline.protocol.scoring.measurements import Reference
 from hearthline.protocol.scoring.reference import compute_next_reference
 from hearthline.protocol.scoring.rules import (
     compute_capacity,
@@ -146,6 +147,7 @@ def find_stored_problems(
     yield from _check_deadlines(record, previous.view if previous else None)
     yield from _check_reference_limits(job.model, record)
     yield from _check_updates(pool_id, record)
+    yield from find_credit_problems(record)
     yield from _check_rewards(record)
     yield from _check_totals(record)
     yield from _check_step(record)
@@ -234,6 +236,9 @@ def _check_opening(spec: ModelSpec, record: RoundRecord) -> Iterator[str]:
         yield "the seed does not match seed_digest, public_seed and the challenge"
     if validator_count < parameters.quorum_size:
         yield f"it has {validator_count} validators, but quorum_size is {parameters.quorum_size}"
+    if header.protocol_version > v5.VERSION:
+        size = fit_committee_size(parameters, validator_count).committee_size
+        yield from compare_values("committee_size", parameters.committee_size, size)
     if opening.procedure != compute_procedure(parameters, opening.schedule):
         yield "the training procedure does not follow from the parameters and the schedule"
     screened_count = sum(update.is_screened for update in body.updates)
@@ -337,10 +342,7 @@ def _check_updates(pool_id: Digest, record: RoundRecord) -> Iterator[str]:
     for index, update in enumerate(record.body.updates):
         if not are_signed[index]:
             yield f"update {index}: the commit's signature is invalid"
-        for problem in (
-            *_check_submission(pool_id, record, update),
-            *_check_credit(record, update),
-        ):
+        for problem in _check_submission(pool_id, record, update):
             yield f"update {index}: {problem}"
 
 
@@ -357,29 +359,6 @@ def _check_submission(pool_id: Digest, record: RoundRecord, update: UpdateResult
     deadline_ms = record.header.deadlines.reveal_deadline_ms
     if update.arrival_ms is None or update.arrival_ms > deadline_ms:
         yield f"the reveal arrived at {update.arrival_ms} ms, but the deadline was {deadline_ms}"
-
-
-def _check_credit(record: RoundRecord, update: UpdateResult) -> Iterator[str]:
-    expected = Credit(ZeroReason.NOT_REVEALED)
-    if record.header.abandon_reason is not None:
-        expected = Credit(ZeroReason.ROUND_ABANDONED)
-    elif (update.reveal is None) != (update.measurement is None):
-        yield "it must have a measurement exactly if it has a reveal"
-    elif update.measurement is not None:
-        expected = compute_credit(
-            record.body.challenge.rules,
-            update.measurement,
-            update.commit.body.sequence_count,
-            has_false_row=update.has_false_row,
-            has_accused_row=update.has_accused_row,
-            standing=update.standing,
-            verdict=update.replay,
-            is_certified=record.header.fallback_reason is None,
-            reference_limits=record.header.reference_limits,
-        )
-    for name, value in msgspec.structs.asdict(expected).items():
-        if getattr(update, name) != value:
-            yield from compare_values(name, getattr(update, name), value)
 
 
 def _check_rewards(record: RoundRecord) -> Iterator[str]:

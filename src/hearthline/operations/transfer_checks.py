@@ -167,6 +167,7 @@ class PendingAmounts:
         follows_restore, self._last_round = number > self._last_round + 1, number
         self._has_lost_rounds |= follows_restore
         problems = list(self._refunds.check_opening(body.opening, follows_restore=follows_restore))
+        self._claims.start_round(follows_restore=follows_restore)
         problems += self._check_targets(body)
         counts_before = (self._count_accounts(), self._claims.count_claims())
         separate_keys = select_separate_keys(body.opening, body.updates, *counts_before)
@@ -233,16 +234,14 @@ class PendingAmounts:
         yield from self._budget.add_round(record, claim_range)
         room = self._budget.progress.compute_uncommitted_budget(opening.parameters)
         yield from claims.check_releases(
-            record.body, room if is_version_5 else None, is_exact=is_exact
+            record.body, room if is_version_5 else None, is_exact=is_exact or not is_version_5
         )
 
     def _check_keys(self, record: RoundRecord) -> Iterator[str]:
         body = record.body
         named_keys, is_proven = set(body.vetted_keys), self._established.is_proven
-        inputs, is_exact = body.refund_inputs, not self._has_lost_rounds
-        yield from self._claims.add_claims(
-            body, lambda key: key in named_keys or is_proven(key), is_exact=is_exact
-        )
+        inputs = body.refund_inputs
+        yield from self._claims.add_claims(body, lambda key: key in named_keys or is_proven(key))
         has_waiver = any(item.reason is TransferReason.AUDIT_WAIVED for item in body.transfers)
         if inputs.expired_keys or inputs.expired_amounts or inputs.waived_claims or has_waiver:
             kept_keys = self._established.list_proven_keys().union(
@@ -255,7 +254,7 @@ class PendingAmounts:
                 ),
                 (item.commit.key for item in body.updates if item.reward),
             )
-            yield from self._claims.end_unaudited_claims(body, kept_keys, is_exact=is_exact)
+            yield from self._claims.end_unaudited_claims(body, kept_keys)
         yield from check_standings(self._established, record)
         for key in sorted(self._ejected_keys.intersection(body.opening.validators)):
             yield f"validator {key} is drawn, although an earlier round ejected it"

@@ -13,6 +13,7 @@ from hearthline.client.wire import BatchPurpose
 from hearthline.compat.v4 import answer_checks as frozen_answers
 from hearthline.compat.v4 import record_checks as frozen_checks
 from hearthline.operations.connection import PoolClients
+from hearthline.operations.credit_checks import list_equality_claims
 from hearthline.operations.recomputation import (
     MissingBlobError,
     check_audit_targets,
@@ -132,6 +133,8 @@ class RoundVerifier:
             problems.append(str(error))
         if not is_model_checked:
             skipped_checks.append("the model, and the sketches on which the audits' results depend")
+            if record.body.evidence.equal_updates:
+                skipped_checks.append("that the updates listed in equal_updates are equal")
         return VerificationResult(
             round_number,
             header.accepted_count,
@@ -293,7 +296,9 @@ class RoundVerifier:
             await fetch_recorded_blob(storage, blob, f"the published {name}")
         if stored.frozen:
             pairs, indexes = frozen_checks.list_equality_claims(stored.frozen.body)
-            await check_duplicates(storage, spec, record.body, pairs, indexes)
+        else:
+            pairs, indexes = list_equality_claims(record.body)
+        await check_duplicates(storage, spec, record.body, pairs, indexes)
         if record.header.accepted_count:
             await recompute_outputs(storage, spec, record)
 

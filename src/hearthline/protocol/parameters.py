@@ -65,7 +65,9 @@ class Parameters(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_field
         int, describe_setting("Link rate of the slowest storage node.")
     ] = 100_000_000
 
-    committee_size: Annotated[int, describe_setting("Seats per leaf and per sum task.", 1, 64)] = 7
+    committee_size: Annotated[
+        int, describe_setting("Seats per leaf; from 7 on, a large pool adds more.", 1, 64)
+    ] = 7
     quorum_size: Annotated[int, describe_setting("Reporters whose median is a score.", 1, 64)] = 4
     seats_per_validator: Annotated[
         int,

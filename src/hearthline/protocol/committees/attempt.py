@@ -198,6 +198,7 @@ class Attempt:
             sums=tuple(item.entry.message for item in self.list_sums() if item.entry),
             steps=tuple(vote.build_answers() for vote in votes),
             evaluation=self.evaluation.build_answers() if self.evaluation.result else None,
+            equal_updates=self.scores.equal_updates,
         )
 
     def _advance_gradient(self) -> None:

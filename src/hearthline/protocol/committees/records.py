@@ -165,6 +165,8 @@ class Evidence(msgspec.Struct, frozen=True, kw_only=True):
     # All answers of the penalized validators, except to unfinished audits.
     penalized_reports: tuple[Signed[Report], ...] = ()
     penalized_claims: tuple[Signed[SumClaim], ...] = ()
+    # Under open training: each group of updates with equal values that would all earn credit.
+    equal_updates: tuple[tuple[int, ...], ...] = ()
 
 
 class LeafView(msgspec.Struct, frozen=True):

@@ -1,5 +1,6 @@
 """Turns locked leaves into scores, and passes the weights to the merge."""
 
+from collections import defaultdict
 from collections.abc import Mapping
 
 import msgspec
@@ -15,7 +16,8 @@ from hearthline.protocol.committees.sums import SumAssigner
 from hearthline.protocol.committees.waves import Waves
 from hearthline.protocol.scoring.credit import Credit, compute_credit
 from hearthline.protocol.scoring.decisions import ReplayVerdict, Standing
-from hearthline.protocol.scoring.measurements import Measurement, ReferenceLimits
+from hearthline.protocol.scoring.duplicates import EqualUpdate, choose_original
+from hearthline.protocol.scoring.measurements import Measurement, ReferenceLimits, ZeroReason
 from hearthline.protocol.scoring.reference import Sample
 from hearthline.protocol.scoring.rules import compute_reference_limits
 
@@ -47,6 +49,7 @@ class Scores:
         self.waiting_ms: dict[Leaf, int] = {}  # since when each locked leaf awaits its weights
         self.divergence_votes = DivergenceVotes(context)
         self.reference_limits: ReferenceLimits | None = None
+        self.equal_updates: tuple[tuple[int, ...], ...] = ()  # as in `Evidence`
         self._reference_samples: list[Sample] = []  # of the scored leaves
         self._context = context
         self._replays = replays
@@ -89,9 +92,35 @@ class Scores:
             self._estimate_weights(leaf.pop_estimates())
 
     def finish_scores(self) -> None:
-        """Decide the certification, once every reveal is scored."""
+        """Decide the certification or the duplicates, once every reveal is scored."""
         self._replays.finish_certification()
         self._apply_fallback()
+        if self._context.rules.is_training_open:
+            self._reject_duplicates()
+
+    def _reject_duplicates(self) -> None:
+        """Leave one update with credit among those that storage's checksum finds equal."""
+        groups: defaultdict[tuple[int, bytes], list[MeasuredUpdate]] = defaultdict(list)
+        results = (item for leaf in self._scored_leaves for item in leaf.results)
+        for item in sorted(results, key=lambda item: item.update.update_index):
+            if self.updates[item.update.update_index].result.credit:
+                groups[item.update.checksum, item.update.sketch].append(item)
+        equal_groups = [group for group in groups.values() if len(group) > 1]
+        self.equal_updates = tuple(
+            tuple(item.update.update_index for item in group) for group in equal_groups
+        )
+        result = Credit(ZeroReason.DUPLICATE)
+        for group in equal_groups:
+            updates = [item.update for item in group]
+            candidates = [
+                EqualUpdate(item.measurement, update.shard.sequence_count, update.standing)
+                for item, update in zip(group, updates, strict=True)
+            ]
+            del updates[choose_original(candidates)]
+            for index in (update.update_index for update in updates):
+                self.updates[index] = msgspec.structs.replace(self.updates[index], result=result)
+            self.merge.set_weights((update, 0) for update in updates)
+            self.version += 1
 
     def _estimate_weights(self, results: list[MeasuredUpdate]) -> None:
         """Give the merge the weights that `results` will probably get."""

@@ -11,6 +11,7 @@ from hearthline.protocol.committees.attempt import RevealStage
 from hearthline.protocol.committees.committees import ClosedCommits, Committees, RevealedUpdate
 from hearthline.protocol.committees.entries import MeanEntry
 from hearthline.protocol.committees.records import TreeView
+from hearthline.protocol.committees.sizes import fit_committee_size
 from hearthline.protocol.crypto import (
     Digest,
     PublicKey,
@@ -70,7 +71,8 @@ class FinalModel(NamedTuple):
 
 def build_opening(spec: ModelSpec, pool: PoolState, round_seed: Seed) -> RoundOpening:
     """Return the opening of `pool`'s next round."""
-    parameters, validators = pool.parameters, pool.get_active_validators()
+    validators = pool.get_active_validators()
+    parameters = fit_committee_size(pool.parameters, len(validators))
     procedure = compute_procedure(parameters, pool.schedule)
     capacity = 0 if pool.get_stop_reason() else compute_capacity(spec, parameters, len(validators))
     newcomer_capacity = compute_newcomer_capacity(spec, parameters, len(validators))

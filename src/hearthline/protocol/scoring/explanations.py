@@ -34,6 +34,10 @@ _ZEROS = {
     ),
     ZeroReason.HARMFUL: _HARMFUL,
     ZeroReason.NO_GAIN: _NO_GAIN,
+    ZeroReason.DUPLICATE: (
+        "Another key's update has the same values, and open training pays only one of them: "
+        "normally the one that was committed first."
+    ),
 }
 _DEFERRALS = {
     DeferralReason.FALSE_ROW: "The committee computed another gain than a row declares.",

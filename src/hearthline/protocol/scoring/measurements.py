@@ -54,6 +54,7 @@ class ZeroReason(StrEnum):
     HARMFUL = "harmful"
     NO_GAIN = "no_gain"
     ROUND_ABANDONED = "round_abandoned"
+    DUPLICATE = "duplicate"
 
 
 class ScoringConfig(msgspec.Struct, frozen=True, kw_only=True, forbid_unknown_fields=True):
