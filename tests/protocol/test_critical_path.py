@@ -73,9 +73,10 @@ def test_backups_for_slow_members_do_not_multiply_the_work(validator_count, spee
     parameters = build_parameters(reveal_window_ms=60_000, evaluation_time_ms=1000)
     pool = SimulatedPool(validator_count, parameters, 0, Timing(speed_range=speed_range))
     worker_count = max(400, 5 * validator_count)
-    leaves = run_hostile_round(pool, "answer_never", worker_count).body.evidence.leaves
+    record = run_hostile_round(pool, "answer_never", worker_count)
+    leaves = record.body.evidence.leaves
     count = sum(leaf.answers.draw_count * len(leaf.update_indexes) for leaf in leaves)
-    assert count <= 1.25 * 7 * worker_count
+    assert count <= 1.25 * record.body.opening.parameters.committee_size * worker_count
 
 
 @pytest.mark.parametrize(("validator_count", "absent_count"), [(7, 1), (20, 3), (60, 9)])
