@@ -1,5 +1,6 @@
 """A request that changes the pool applies at most once, and never after a later one."""
 
+import asyncio
 import shutil
 import time
 
@@ -15,6 +16,7 @@ from hearthline.coordinator.restore import LostHistory, rebase_database
 from hearthline.pool.coordinator_list import CoordinatorList
 from hearthline.protocol import entries
 from hearthline.protocol.errors import RefusedError
+from tests.support.operations import invoke_command
 
 ENTRIES_PATH = "/internal/v1/entries"
 
@@ -103,6 +105,13 @@ async def test_abandoned_request_does_not_undo_a_later_one(cluster):
     cluster.processes.restart_node("coordinator-0")
     await check_stale(cluster.client.send_request(path, list, [entries.SetPaused(False)]))
     assert (await cluster.client.get_status()).is_paused
+
+
+async def test_command_that_changes_nothing_expires_an_abandoned_request(cluster):
+    path = await format_stamped_path(cluster)
+    await cluster.client.append_entries([entries.HeartbeatEntry("storage-0", 0)])
+    await asyncio.to_thread(invoke_command, "pool", "set", cluster.pool.path, "plateau_rounds=0")
+    await check_stale(cluster.client.send_request(path, list, [entries.SetPaused(False)]))
 
 
 async def test_client_renews_a_request_that_another_has_overtaken(cluster):

@@ -193,3 +193,26 @@ async def test_request_for_one_storage_process_is_valid_at_no_other(tmp_path):
         for node_name in cluster.names:
             with pytest.raises(RefusedError, match="not signed"):
                 await client.write_object(node_name, name, b"data")
+
+
+async def test_only_copy_of_each_kind_of_object_is_replaced_in_a_paused_pool(tmp_path):
+    async with run_cluster(tmp_path / "pool", storage_count=1, value_count=1000) as cluster:
+        number = (await run_paid_round(cluster)).round_number
+        await wait_until(lambda: read_checkpoint_version(cluster).final_round_number == number)
+        parameters = replace(PARAMETERS, reference_workers=tuple(f"{n:064x}" for n in range(2000)))
+        await cluster.coordinator.append_entries(
+            [entries.SetParameters(parameters), entries.RecordSettlement(1, number)]
+        )
+        directory = cluster.pool.get_node_directory("storage-0") / "log-archive"
+        patterns = ("round-*", "settlement-*", "log-*", "file-held-out-*")
+        for pattern in patterns:
+            paths = list(directory.glob(pattern))
+            assert paths
+            for path in paths:
+                path.unlink()
+        await wait_until(lambda: all(any(directory.glob(pattern)) for pattern in patterns))
+        await set_address(cluster, "address", 1)
+        kill_nodes(cluster, "coordinator-0")
+        urls = tuple(cluster.client.urls.values())
+        result = await restore_copy(cluster, tmp_path / "new", storage_urls=urls)
+        assert result.is_complete and result.final_round_number == number

@@ -12,8 +12,9 @@ from tests.support.storage_cluster import PARAMETERS
 async def open_round(cluster, home, **overrides):
     parameters = replace(PARAMETERS, **{"commit_window_ms": 600_000} | overrides)
     await cluster.coordinator.append_entries([SetParameters(parameters), SetPaused(False)])
-    await cluster.coordinator.append_entries([SetPaused(True)])
     cluster.round_number += 1
+    await cluster.wait_for_status(lambda status: status.round_number >= cluster.round_number)
+    await cluster.coordinator.append_entries([SetPaused(True)])
     status = await home.get_status()
     while status.round_number < cluster.round_number:
         status = await home.get_status(status.version)

@@ -64,6 +64,9 @@ class LivePool(LocalPool):
             if latest_number := (await client.get_status()).round_number:
                 await client.get_header(latest_number, wait=True)
             await self.append_entries(SetPaused(False))
+            status = await client.get_status()
+            while status.round_number <= latest_number:
+                status = await client.get_status(status.version)
             await self.append_entries(SetPaused(True))
             return await client.get_opening(latest_number + 1)
 

@@ -74,6 +74,7 @@ def change_config(
     from hearthline.pool.directory import UNSTARTED_FILE, PoolDirectory
 
     async def run_operation(connection: "PoolClients", pool: PoolDirectory) -> ResultT:
+        await connection.coordinator.expire_pending_requests()
         await update_coordinators(connection, pool)
         return await operation(connection, pool)
 

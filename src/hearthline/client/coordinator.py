@@ -373,6 +373,10 @@ class CoordinatorClient(StatusClient):
                 if not is_stale_request(error):
                     raise
 
+    async def expire_pending_requests(self) -> None:
+        """Make the log refuse what an interrupted command has sent, so that a later read stands."""
+        await self.send_change(_ENTRIES_PATH, list[Outcome], [])
+
     async def _append_storage_entries(
         self, entries: list[StorageEntry | OperatorEntry], log_id: int | None
     ) -> list[Outcome]:

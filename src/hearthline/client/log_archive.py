@@ -19,6 +19,7 @@ from hearthline.pool.log_archive import (
     ObjectCipher,
     ObjectName,
     Requirements,
+    rank_slot,
     select_latest_versions,
 )
 from hearthline.pool.object_store import ObjectStoreConfig
@@ -226,9 +227,9 @@ class ArchiveWriter:
         }
 
     async def repair_copies(self, may_continue: Callable[[], bool]) -> None:
-        """Copy each listed object to the holders that lack it, and the head last."""
+        """Copy each listed object to the holders that lack it, after those that it requires."""
         names = [ObjectName(*item) for item in self.list_latest_versions().items()]
-        for name in sorted(names, key=lambda item: item.slot == STATE_SLOT):
+        for name in sorted(names, key=lambda item: rank_slot(item.slot)):
             targets = self._list_lacking_holders(name)
             if targets and may_continue() and (data := await self.read_intact_object(name)):
                 await asyncio.gather(*(self._write_object(key, name, data) for key in targets))

@@ -25,7 +25,12 @@ from hearthline.client.retries import compute_backoff_s
 from hearthline.client.wire import ARCHIVED_PATH
 from hearthline.coordinator.log_archive_formats import get_progress
 from hearthline.coordinator.log_reader import LogReader
-from hearthline.coordinator.log_uploads import MAX_INLINE_SIZE, MAX_URGENT_INLINE_SIZE, LogUploader
+from hearthline.coordinator.log_uploads import (
+    MAX_INLINE_SIZE,
+    MAX_URGENT_INLINE_SIZE,
+    LogUploader,
+    is_head_restorable,
+)
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.timing import (
@@ -35,7 +40,6 @@ from hearthline.coordinator.timing import (
 )
 from hearthline.coordinator.writer import ArchiveGates
 from hearthline.pool.directory import PoolDirectory
-from hearthline.pool.log_archive import CHECKPOINT_SLOT, STATE_SLOT
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.records import Phase
@@ -166,7 +170,7 @@ class LogArchiver(ArchiveGates):
                 self.checkpoint_failure = _log_failure(error, self.checkpoint_failure)
 
     async def run_repairs(self) -> None:
-        """As the writer, give new and emptied storage nodes their copies, until cancelled."""
+        """As the writer, replace lost objects and missing copies, until cancelled."""
         replica, due_time, storage_version = self._replica, 0.0, None
 
         def is_idle() -> bool:
@@ -181,8 +185,10 @@ class LogArchiver(ArchiveGates):
                 continue
             storage_version, writer = progress.storage_version, self._uploader.create_writer()
             with suppress(*REQUEST_ERRORS, HearthlineError):
-                if not {STATE_SLOT, CHECKPOINT_SLOT} <= (await writer.list_holders()).keys():
-                    self._required_state_index = replica.position.index
+                await writer.list_holders()
+                if not await is_head_restorable(writer):
+                    self._required_state_attempt = self._attempt_count + 1
+                await self._uploader.replace_lost_rounds(writer)
                 await writer.repair_copies(is_idle)
             due_time = time.monotonic() + ARCHIVE_REPAIR_INTERVAL_S
 

@@ -39,9 +39,11 @@ from hearthline.pool.log_archive import (
     ObjectDirectory,
     ObjectName,
     Requirements,
+    find_missing_requirement,
     find_sealed_index,
     format_segment_slot,
     list_segments,
+    read_requirements,
 )
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
@@ -93,6 +95,7 @@ class LogUploader:
         self._checkpoint_lock = asyncio.Lock()
         self._checkpoint_progress = Progress()  # of the last that this process found or stored
         self._segment_count = 0
+        self._round_slots: dict[int, str] = {}  # as of the last repair
         # Copies of the operator's files, for an archive that loses them.
         self._file_objects = ObjectDirectory(data_directory, _FILE_COPIES_DIRECTORY)
         self._settlements = SettlementIndex([], [])
@@ -212,6 +215,15 @@ class LogUploader:
                 )
             self._checkpoint_progress, self._segment_count = start.progress, 0
 
+    async def replace_lost_rounds(self, writer: ArchiveWriter) -> None:
+        """Store each round of the listed checkpoint that no listed node has."""
+        version = writer.list_latest_versions().get(CHECKPOINT_SLOT, FIRST_VERSION)
+        number = formats.parse_progress(version).final_round_number
+        if number not in self._round_slots:
+            query, database = formats.read_round_slots, self._replica.database
+            self._round_slots = await database.run_query(query, number, is_bulk=True)
+        await self._upload_rounds(writer, self._round_slots, number)
+
     def read_effects(self) -> ArchivedEffects:
         """Return what a head at the replica's position would keep."""
         replica, pool = self._replica, self._replica.machine.pool
@@ -330,6 +342,16 @@ class LogUploader:
                 await client.write_object(node.name, name, data)
 
         await asyncio.gather(*map(write_head, nodes))
+
+
+async def is_head_restorable(writer: ArchiveWriter) -> bool:
+    """Return whether the listed nodes have a head, and every object that it requires."""
+    versions = writer.list_latest_versions()
+    name = ObjectName(STATE_SLOT, versions.get(STATE_SLOT, FIRST_VERSION))
+    data = await writer.read_intact_object(name)
+    return data is not None and not find_missing_requirement(
+        name, read_requirements(data), versions
+    )
 
 
 def _list_file_slots(writer: ArchiveWriter) -> list[str]:

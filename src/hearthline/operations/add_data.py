@@ -170,6 +170,7 @@ async def withdraw_data(
     A segment that is built but not in the log is discarded instead, with its uploaded files.
     """
     async with lock_file(pool.path / DATA_LOCK_FILE):
+        await connection.coordinator.expire_pending_requests()
         latest = (await connection.coordinator.list_job_progress())[-1]
         mark_segments_logged(pool.path, logged := latest.data)
         segments = list_numbered_segments(pool.path, logged)

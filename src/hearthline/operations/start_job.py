@@ -150,6 +150,7 @@ async def _fetch_view(connection: PoolClients) -> _PoolView:
     coordinator = connection.coordinator
     if connection.info.protocol_version != PROTOCOL_VERSION:
         raise HearthlineError("the pool has an earlier protocol; run `hearthline pool upgrade`")
+    await coordinator.expire_pending_requests()
     return _PoolView(
         await coordinator.list_job_progress(),
         await coordinator.get_parameters(),

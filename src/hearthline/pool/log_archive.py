@@ -112,6 +112,11 @@ def select_latest_versions(names: Iterable[ObjectName]) -> dict[str, str]:
     }
 
 
+def rank_slot(slot: str) -> int:
+    """Return the order in which objects are copied: none requires one of a higher rank."""
+    return {CHECKPOINT_SLOT: 1, STATE_SLOT: 2, ADDRESSES_SLOT: 3}.get(slot, 0)
+
+
 def format_segment_slot(first_index: int, last_index: int) -> str:
     """Return the slot of a range of log records. No shorter range may replace it."""
     return f"{SEGMENT_SLOT_PREFIX}{first_index}-{last_index}"

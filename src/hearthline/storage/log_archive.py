@@ -22,7 +22,6 @@ from hearthline.client.log_archive import (
 from hearthline.client.retries import compute_backoff_s
 from hearthline.client.wire import LOST_LOG_MESSAGE
 from hearthline.pool.log_archive import (
-    ADDRESSES_SLOT,
     CHECKPOINT_SLOT,
     SEGMENT_SLOT_PREFIX,
     STATE_SLOT,
@@ -31,6 +30,7 @@ from hearthline.pool.log_archive import (
     ObjectName,
     find_missing_requirement,
     parse_object_name,
+    rank_slot,
     read_requirements,
     select_latest_versions,
 )
@@ -42,8 +42,6 @@ from hearthline.storage.log_bucket import LogBucket
 from hearthline.storage.round_file import RoundFile
 from hearthline.storage.scrub import BYTES_PER_S
 from hearthline.timing import ABANDON_TIMEOUT_S, CHECK_INTERVAL_S, RESEND_TIMEOUT_S
-
-_LAST_SLOTS = {CHECKPOINT_SLOT: 1, STATE_SLOT: 2, ADDRESSES_SLOT: 3}  # the order of their copies
 
 _logger = logging.getLogger(__name__)
 
@@ -113,7 +111,7 @@ class LogArchiveService:
         self._notifier.notify_all()
         if not _may_replace_archive(versions, self._bucket_version):
             return None
-        for slot in sorted(versions, key=lambda item: _LAST_SLOTS.get(item, 0)):
+        for slot in sorted(versions, key=rank_slot):
             name, min_version = ObjectName(slot, versions[slot]), stored_versions.get(slot, "")
             if slot.startswith(SEGMENT_SLOT_PREFIX):
                 min_version = max(min_version, stored_versions.get(CHECKPOINT_SLOT, ""))
