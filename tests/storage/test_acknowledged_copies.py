@@ -38,3 +38,16 @@ async def test_each_reveal_has_three_copies_at_its_receipt(tmp_path, window_ms):
             if (count := await count_copies_at_receipt(cluster, window_ms)) is not None:
                 counts.append(count)
         assert min(counts) >= 3
+
+
+async def test_reveal_waits_past_the_deadline_for_a_third_host_that_is_not_down(cluster):
+    (item,) = await cluster.open_reveal_window(reveal_window_ms=6000, storage_timeout_ms=600_000)
+    cluster.processes.pause_node("storage-2")
+    upload = asyncio.create_task(
+        cluster.put_message("storage-0", "/v1/reveals", item.reveal, item.data)
+    )
+    await cluster.wait_for_deadline(2500)
+    assert not upload.done()
+    cluster.processes.resume_node("storage-2")
+    await upload
+    assert len(cluster.list_holders(item.blob, DURABLE)) == 3

@@ -14,7 +14,6 @@ from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
-from hearthline.protocol.records import Phase
 from hearthline.storage import timing
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
@@ -99,7 +98,7 @@ class Replicator:
         count = min(context.parameters.replica_count, len(names))
         stall_timeout_s = self.compute_stall_timeout_s(blob)
         if context.write_quorum < count and not is_urgent:  # a slow node must not cost a copy
-            stall_timeout_s += self._compute_grace_s(names)
+            stall_timeout_s += context.parameters.storage_timeout_ms / 1000
         policy = _build_policy(stall_timeout_s, count, context.write_quorum)
         policy = replace(policy, is_urgent=is_urgent, sites=peers.placement.sites)
         holders = await self._run_attempts(blob, names, policy, store_copy)
@@ -129,18 +128,6 @@ class Replicator:
         peers = self._context.peers
         names = peers.health.sort_nodes([*first_names, *self.rank_nodes(digest, location)])
         return peers.health.sort_nodes(peers.placement.spread_nodes(names))
-
-    def _compute_grace_s(self, names: list[str]) -> float:
-        """Return the further wait for a copy beyond the write quorum: less once the round waits."""
-        context, status = self._context, self._context.status
-        grace_ms = context.parameters.storage_timeout_ms
-        if status.phase not in (Phase.COMMIT, Phase.FINAL):
-            remaining_ms = status.reveal_deadline_ms - context.coordinator.get_pool_time_ms()
-            has_stalled = any(
-                name in names for name, _ in context.peers.health.list_unhealthy_ranks()
-            )
-            grace_ms = min(grace_ms, max(0 if has_stalled else grace_ms // 3, remaining_ms))
-        return grace_ms / 1000
 
     def compute_stall_timeout_s(self, blob: BlobRef) -> float:
         """Return for how long a copy of `blob` may make no progress."""
