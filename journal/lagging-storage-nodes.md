@@ -1,5 +1,7 @@
 # A storage node that lags
 
+Version 6 [removed the redirects and hand-offs](upload-clocks.md) that this describes.
+
 ## The problem
 
 In a [full-size round](where-time-goes.md), one node without processor time held the seal for 13 s. Its reveals waited up to 32 s, and it accepted further ones.

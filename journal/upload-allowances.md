@@ -1,5 +1,7 @@
 # Allowances for uploads that storage delayed
 
+This describes version 5. Version 6 has [a clock for each upload](upload-clocks.md).
+
 ## The problem
 
 The only remedy for a storage fault was to move the deadline for everybody. In two faults the servers cannot tell whether that is due: an

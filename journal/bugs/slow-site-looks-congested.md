@@ -7,4 +7,5 @@
   They matched their commitments, and nothing had been disclosed.
 - **Cause:** A node reports a congested downlink if both of its probes lag. The ring of probes is sorted by site, so both sources can be in the slow one.
   That holds for some of the site's own processes and for the one before them, which together are on three of five hosts.
-- **Status:** Open. `tests/storage/test_slow_site.py` is expected to fail. A node could confirm congestion with a probe from another site before it reports it, which changes no rule of the log.
+- **Fix:** If both sources lag and share a site, a node confirms that with a probe from another site before it reports congestion. The fault matrix was not run again with this fault.
+- **Test:** `tests/storage/test_slow_site.py`, which now runs the node's own probing logic.

@@ -6,4 +6,6 @@
 - **In the simulator,** which has no sites: 60 uploads of 1.2 s would end 0.6 s before send-by, and two of five nodes drop all packets from 20 ms before that end. On three seeds, 6, 5 and 6 were lost.
   With one silent node, none was. That the real run had the same cause is likely, but not shown.
 - **Cause,** by reading: leaving a silent node takes a probe's interval and its timeout, about 2 s, and each grows by twice the last probe's latency. Two such nodes and the repeated upload exceed `failover_ms`.
-- **Status:** Open. A test in `tests/client/test_simulated_uploads.py` is expected to fail. The client could probe the next nodes while it waits for the first.
+- **Confirmed** by a tester on real nodes: 3-4 of 50 reveals were lost in each of three runs.
+- **Fix:** The third node credits the time lost at the first, for its [proof of the upload's start](../upload-clocks.md). None of the 50 is lost. The client moves no faster than before.
+- **Test:** `tests/client/test_simulated_uploads.py`.

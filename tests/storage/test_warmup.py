@@ -1,10 +1,16 @@
 """When a storage node warms its connections to its peers."""
 
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import pytest
 
 from devtools.simulation.world import SPEC
+from hearthline.client.failover import NodeHealth
+from hearthline.client.warmup import Warmup
+from hearthline.protocol.genesis import StorageNode
+from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.placement import Placement
 from hearthline.protocol.records import Phase
 from hearthline.storage import warmup
 
@@ -27,3 +33,15 @@ async def test_first_warmup_precedes_the_first_reveal_window(monkeypatch):
     with pytest.raises(IndexError):  # after the last phase
         await warmup.ConnectionWarmer(context, None, None, None).warm_peers()
     assert warmed_phases == [Phase.COMMIT, Phase.REVEAL, Phase.REVEAL]
+
+
+@pytest.mark.parametrize(("bytes_per_s", "size"), [(125_000_000, 2**21), (3_000_000, 90_000)])
+def test_warmups_of_copies_fit_the_link(bytes_per_s, size):
+    placement = Placement(StorageNode(name, "") for name in "abc")
+    context = Mock(spec_set=["spec", "name", "peers", "parameters", "status", "pool_id"])
+    context.spec, context.name = SPEC, "a"
+    context.parameters = Parameters(storage_bytes_per_s=bytes_per_s)
+    context.peers = Mock(placement=placement, health=NodeHealth(), urls=dict.fromkeys("abc"))
+    replicator = Mock(list_targets=lambda *_: list("abc"))
+    warmups = warmup.ConnectionWarmer(context, replicator, None, None)._list_warmups()
+    assert sorted(warmups) == [Warmup(name, 10, size, True) for name in "bc"]
