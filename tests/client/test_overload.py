@@ -28,6 +28,7 @@ from hearthline.local.event_loop import create_server_loop
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.storage import orphans
+from hearthline.storage.closing import HeartbeatPlanner
 from hearthline.storage.progress import ProgressReporter
 from tests.storage.test_reveal_client import RECEIPT, REVEAL, SIZE
 from tests.support.storage_cluster import wait_until
@@ -237,7 +238,7 @@ def test_overloaded_replica_adopts_only_from_a_receiver_without_an_open_port(
         entries.append(entry)
 
     async def watch_receiver():
-        heartbeats = SimpleNamespace(is_connected=True)
+        heartbeats = SimpleNamespace(is_connected=True, planner=HeartbeatPlanner("b"))
         monitor = orphans.OrphanMonitor(
             context, heartbeats, None, adopt_reveal, lambda: is_overloaded
         )

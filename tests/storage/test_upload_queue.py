@@ -15,12 +15,12 @@ from tests.support.storage_cluster import read_raw_response, run_proxied_cluster
 NODE = "storage-0"
 
 
-@pytest.mark.parametrize(("sender_count", "max_step_count"), [(1, 0), (20, 2), (500, 4)])
+@pytest.mark.parametrize(("sender_count", "max_step_count"), [(1, 0), (20, 3), (500, 7)])
 async def test_queue_admits_as_many_senders_as_fill_the_link(sender_count, max_step_count):
     queue, indexes = UploadQueue(), []
 
     async def send_body(index):
-        async with queue.admit_body(may_wait=True):
+        async with queue.admit_body():
             indexes.append(index)
             await asyncio.Future()
 
@@ -35,6 +35,26 @@ async def test_queue_admits_as_many_senders_as_fill_the_link(sender_count, max_s
         task.cancel()
     await wait_until(lambda: len(indexes) > count)
     assert indexes[count] == count + 1
+    for task in tasks:
+        task.cancel()
+
+
+@pytest.mark.parametrize("max_load", [0.2, 0.5, 0.8])
+async def test_queue_stops_growing_on_a_link_that_is_slower_than_declared(max_load):
+    queue, active_tasks = UploadQueue(), []
+
+    async def send_body():
+        async with queue.admit_body():
+            active_tasks.append(asyncio.current_task())
+            await asyncio.Future()
+
+    tasks = [asyncio.create_task(send_body()) for _ in range(1000)]
+    for _ in range(200):
+        for _ in range(3):
+            await asyncio.sleep(0)
+        assert 4 <= len(active_tasks) <= 64  # 10 fill the link
+        queue.adjust_limit(max_load * min(1, len(active_tasks) / 10), transfer_s=1)
+        active_tasks.pop(0).cancel()
     for task in tasks:
         task.cancel()
 

@@ -312,6 +312,10 @@ class RevealUpload(RevealSender):
     def _get_probe_interval_s(self) -> float:
         interval_s = (self._send_by_s - time.monotonic()) / _INTERVALS_UNTIL_SEND_BY
         interval_s = min(interval_s, _MAX_EARLY_INTERVAL_FACTOR * timing.MIN_PROBE_INTERVAL_S)
+        if any(
+            self._has_allowance(item) and not item.sent_size for item in self._transfers.values()
+        ):
+            interval_s = _MAX_EARLY_INTERVAL_FACTOR * timing.MIN_PROBE_INTERVAL_S  # it is queued
         if len(self._transfers) > 1:
             interval_s = min(interval_s, _COMPARISON_INTERVAL_FACTOR * timing.MIN_PROBE_INTERVAL_S)
         slow_count = self._transfer_count - self._connection_error_count - 1

@@ -186,14 +186,15 @@ class Ingress:
     async def _admit_body(self, request: web.Request, key: UploadKey) -> AsyncIterator[None]:
         """A sender of `Expect: 100-continue` waits for its turn, and its clock stops meanwhile."""
         allowances = self._heartbeats.planner.allowances
-        is_waiting = hdrs.EXPECT in request.headers and not request.content.total_bytes
-        if is_waiting:
-            allowances.start_wait(key, self.get_arrival_ms(request), has_asked=True)
-        async with self._queue.admit_body(is_waiting):
-            if is_waiting:
-                allowances.finish_wait(key, self._heartbeats.read_clock_ms())
-                if request.transport is not None:
-                    request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+        if hdrs.EXPECT not in request.headers or request.content.total_bytes:
+            yield
+            return
+        self._update_rate(sum(len(value) for _, value in request.raw_headers))
+        allowances.start_wait(key, self.get_arrival_ms(request), has_asked=True)
+        async with self._queue.admit_body():
+            allowances.finish_wait(key, self._heartbeats.read_clock_ms())
+            if request.transport is not None:
+                request.transport.write(b"HTTP/1.1 100 Continue\r\n\r\n")
             yield
 
     async def adjust_queue(self) -> None:

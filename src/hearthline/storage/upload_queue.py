@@ -9,25 +9,35 @@ import contextlib
 import math
 from collections import deque
 from collections.abc import AsyncIterator
+from typing import NamedTuple
 
 STEP_S = 0.5  # between two calls of `adjust_limit`: a new flow reaches its rate in that time
 
 _MIN_LIMIT = 4
 _TARGET_LOAD = 0.95  # of the link
 _SATURATED_LOAD = 0.85
-_MAX_GROWTH_FACTOR = 4
-_MIN_GAIN = 1.1
-_MIN_PLATEAU_LOAD = 0.125
+_MAX_GROWTH_FACTOR = 2
 _DECAY_FACTOR = 0.9
+_MIN_GAIN = 1.05  # of the load, by which further bodies show that the link had room
+_MIN_TRIAL_LOAD = 0.125  # below it, the senders are the limit
+_TRIAL_STEP_COUNT = 4
+
+
+class _Trial(NamedTuple):
+    """The state before the limit last grew."""
+
+    active_count: int
+    load: float
 
 
 class UploadQueue:
-    """Admits as many bodies at once as keep the link busy, so slow senders delay nobody."""
+    """Admits more bodies at once for as long as that raises the rate and the link has room."""
 
     def __init__(self) -> None:
         self._limit = _MIN_LIMIT
         self._active_count = 0
-        self._queued_load = 0.0  # at the previous step, if bodies waited then
+        self._trial: _Trial | None = None
+        self._step_count = 0  # since it began
         self._waiters = deque[asyncio.Future[None]]()
 
     @property
@@ -36,15 +46,11 @@ class UploadQueue:
         return bool(self._waiters)
 
     @contextlib.asynccontextmanager
-    async def admit_body(self, may_wait: bool) -> AsyncIterator[None]:
-        """Count a body as active in the block. With `may_wait`, all earlier ones start first."""
-        waiter = asyncio.get_running_loop().create_future()
+    async def admit_body(self) -> AsyncIterator[None]:
+        """Wait until all earlier bodies have started, and count this one as active in the block."""
+        self._waiters.append(waiter := asyncio.get_running_loop().create_future())
         try:
-            if may_wait:
-                self._waiters.append(waiter)
-                self._admit_waiters()
-            else:
-                self._admit_waiter(waiter)
+            self._admit_waiters()
             await waiter
             yield
         finally:
@@ -54,23 +60,24 @@ class UploadQueue:
 
     def adjust_limit(self, load: float, transfer_s: float) -> None:
         """`load` is the used share of the link, which carries one update in `transfer_s`."""
+        trial, count = self._trial, self._active_count
+        factor = _TARGET_LOAD / max(load, _TARGET_LOAD / _MAX_GROWTH_FACTOR)
+        self._step_count += 1
         if load >= _SATURATED_LOAD:
-            limit = int(_DECAY_FACTOR * min(self._limit, self._active_count))
+            limit, self._trial = int(_DECAY_FACTOR * min(self._limit, count)), None
+        elif not (trial and self._waiters and _MIN_TRIAL_LOAD < load < _MIN_GAIN * trial.load):
+            limit, self._step_count = math.ceil(factor * count), 0
+            self._trial = _Trial(count, load) if self._waiters else None
+        elif self._step_count % _TRIAL_STEP_COUNT:
+            limit = trial.active_count
         else:
-            factor = _TARGET_LOAD / max(load, _TARGET_LOAD / _MAX_GROWTH_FACTOR)
-            # If the last admissions have added no rate, the link may be slower than declared.
-            if self._waiters and _MIN_PLATEAU_LOAD < load < _MIN_GAIN * self._queued_load:
-                factor = _MIN_GAIN
-            limit = math.ceil(factor * self._active_count)
-        self._queued_load = load * bool(self._waiters)
+            limit = max(math.ceil(factor * trial.active_count), count + 1)
+            self._trial = trial._replace(load=load)
         self._limit = max(limit, _MIN_LIMIT, round(STEP_S / transfer_s))
         self._admit_waiters()
 
     def _admit_waiters(self) -> None:
         while self._waiters and self._active_count < self._limit:
             if not (waiter := self._waiters.popleft()).cancelled():
-                self._admit_waiter(waiter)
-
-    def _admit_waiter(self, waiter: asyncio.Future[None]) -> None:
-        self._active_count += 1
-        waiter.set_result(None)
+                self._active_count += 1
+                waiter.set_result(None)
