@@ -2,11 +2,13 @@
 
 import asyncio
 import contextlib
+import random
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
+from devtools.simulation.virtual_time import run_in_virtual_time
 from hearthline.client.failover import NodeRequest
 from hearthline.client.storage import StorageClient
 from hearthline.protocol.crypto import Signed, compute_digest
@@ -47,7 +49,12 @@ def create_copier(site_size, remaining_s):
     )
     context.name, context.status.reveal_deadline_ms = "a0", 600_000
     context.coordinator.get_pool_time_ms.return_value = 0
-    ingress = Mock(priority_s=0.0, get_remaining_s=lambda: remaining_s, get_read_lag_s=float)
+    ingress = Mock(
+        priority_s=0.0,
+        is_link_full=False,
+        get_remaining_s=lambda: remaining_s,
+        get_read_lag_s=float,
+    )
     context.start_task = asyncio.create_task
     transfers = Mock(ingress=ingress)
     return RevealCopier(context, Replicator(context, transfers), transfers)
@@ -258,3 +265,21 @@ async def test_copy_is_hedged_only_if_neither_the_node_nor_its_peers_lag(clock, 
     assert copier._confirm_hedge(6, "b0") == (not peer_age_s)
     with copier.backlog.track_operation("other reveal", 60):
         assert not copier._confirm_hedge(6, "b0")
+
+
+@pytest.mark.parametrize(("is_link_full", "is_down"), [(False, False), (True, False), (True, True)])
+def test_slow_copy_on_a_full_link_is_awaited_unless_its_node_is_down(is_link_full, is_down):
+    async def copy_reveal():
+        async def send_request(name, *arguments, **options):
+            if name == "b0":
+                copier._context.peers.health.down_names = frozenset([name] * is_down)
+                await asyncio.sleep(10)
+            return 0.0
+
+        copier = create_copier(1, 600)
+        copier._transfers.ingress.is_link_full = is_link_full
+        copier._context.peers.send_request = send_request
+        return await store_reveal(copier)
+
+    holders = run_in_virtual_time(copy_reveal(), random.Random(0))
+    assert ("b0" in holders) is (is_link_full and not is_down)

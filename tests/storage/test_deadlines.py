@@ -116,6 +116,7 @@ async def test_paused_node_does_not_backdate_what_it_reads_afterwards(single_nod
     writer.write(late.data[-1:])
     cluster.processes.resume_node(NODE)
     assert "code" in await read_raw_response(reader)
+    await cluster.wait_for_status(lambda status: status.phase is Phase.FINAL)
     assert await list_revealed_keys(cluster) == []
     writer.close()
 

@@ -142,10 +142,12 @@ class NodeHealth:
         """Return whether another node may be tried beside `request`, and if so suspect its node."""
         now_s, name = time.monotonic(), request.name
         lag_s = request.compute_lag_s(now_s)
-        if name in self.slow_names and lag_s >= STALL_TIMEOUT_S:
-            return True
-        if lag_s < stall_timeout_s or name in self.down_names:
-            return lag_s >= stall_timeout_s
+        if name in self.slow_names or name in self.down_names:
+            stall_timeout_s = min(stall_timeout_s, STALL_TIMEOUT_S)
+            if lag_s >= STALL_TIMEOUT_S or name in self.down_names:
+                return lag_s >= stall_timeout_s
+        if lag_s < stall_timeout_s:
+            return False
         peer_waits_s = [
             other.longest_wait_s
             for end_s, other in self._successes

@@ -81,7 +81,7 @@ class HeartbeatEntry(LogEntry, frozen=True, omit_defaults=True):
     acknowledged_ms: Count | None = None  # the pool time of its last acknowledged heartbeat
     sent_ms: Count = 0  # by its clock, which runs on while no coordinator does
     early_cut: Interval | None = None  # its latest cut that was over before the reveals' send-by
-    has_delayed_uploads: bool = False  # incomplete ones that may end past the deadline
+    has_delayed_uploads: bool = False  # that may end past the deadline, or copies on a full link
     has_delayed_reveals: bool = False  # complete, timely ones that it has not logged for long
 
 

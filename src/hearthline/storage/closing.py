@@ -172,6 +172,7 @@ class HeartbeatPlanner:
                 self._next_listing_ms = tick.monotonic_ms + tick.parameters.storage_timeout_ms
         self._sent_ms, self._sent_closing = tick.monotonic_ms, closing
         oldest_ms = min(self.reveal_arrivals_ms.values(), default=math.inf)
+        is_delayed = oldest_ms <= min(tick.pool_ms - MIN_DELAY_MS, tick.deadline_ms)
         entry = HeartbeatEntry(
             self._name,
             drained_ms,
@@ -182,8 +183,8 @@ class HeartbeatPlanner:
             acknowledged_ms,
             tick.pool_ms,
             self._early_cut,
-            self.allowances.has_delayed_uploads(),
-            oldest_ms <= min(tick.pool_ms - MIN_DELAY_MS, tick.deadline_ms),
+            self.allowances.has_delayed_uploads() or (is_delayed and self.allowances.link.is_full),
+            is_delayed,
         )
         return Heartbeat(entry, self._busy_ms, self._loss_count)
 

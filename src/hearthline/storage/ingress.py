@@ -81,6 +81,11 @@ class Ingress:
         self._read_start_s = math.inf  # since when `advance_read_time` waits
 
     @property
+    def is_link_full(self) -> bool:
+        """Whether reveals and copies fill the node's downlink."""
+        return self._heartbeats.planner.allowances.link.is_full
+
+    @property
     def priority_s(self) -> float:
         """The time to the deadline if copies may pause until then, else 0."""
         context, remaining_s = self._context, self.get_remaining_s()

@@ -19,7 +19,7 @@ from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.transfers import TransferQueue
-from hearthline.timing import LOG_TIMEOUT_S, STALL_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S, LOG_TIMEOUT_S, STALL_TIMEOUT_S
 
 _ABANDON_STALL_COUNT = 20
 
@@ -99,6 +99,8 @@ class Replicator:
         stall_timeout_s = self.compute_stall_timeout_s(blob)
         if context.write_quorum < count and not is_urgent:  # a slow node must not cost a copy
             stall_timeout_s += context.parameters.storage_timeout_ms / 1000
+            # On full links, a substitute or a repair would only send the same bytes again.
+            stall_timeout_s += ABANDON_TIMEOUT_S * self._transfers.ingress.is_link_full
         policy = _build_policy(stall_timeout_s, count, context.write_quorum)
         policy = replace(policy, is_urgent=is_urgent, sites=peers.placement.sites)
         holders = await self._run_attempts(blob, names, policy, store_copy)
