@@ -1,7 +1,8 @@
 """Prints the size of a coordinator's checkpoint as a pool with cheaters and departures ages.
 
 python -m benchmarks.state_growth --keys 120000 --rounds 600
-python -m benchmarks.state_growth --keys 600 --validators 12 --replays 8 --machine
+python -m benchmarks.state_growth --keys 120000 --scale 20 --rounds 2500
+python -m benchmarks.state_growth --keys 20000 --scale 40 --machine
 """
 
 import argparse
@@ -9,6 +10,7 @@ import gc
 import time
 
 from devtools.study.growth import GrowthStudy, LedgerPool, MachinePool, Workload
+from hearthline.protocol.ledger import unaudited_claims
 
 
 def main():
@@ -19,9 +21,13 @@ def main():
     parser.add_argument("--rounds", type=int, default=600)
     parser.add_argument("--interval", type=int, default=25, help="rounds between two lines")
     parser.add_argument("--seed", type=int, default=0)
+    parser.add_argument("--scale", type=int, default=1, help="divides the pool and its limits")
     parser.add_argument("--machine", action="store_true", help="also run the committees")
     options = parser.parse_args()
-    workload = Workload(options.keys, options.validators, options.replays)
+    scale = options.scale
+    workload = Workload(options.keys // scale, options.validators // scale, options.replays)
+    workload = workload._replace(max_backlog_count=workload.max_backlog_count // scale)
+    unaudited_claims.MAX_CLAIM_COUNT //= scale
     study = GrowthStudy(MachinePool if options.machine else LedgerPool, workload, options.seed)
     gc.set_threshold(1_000_000)
     start_time = time.process_time()
@@ -31,7 +37,8 @@ def main():
             sizes = ", ".join(f"{k} {size / 1e6:.2f}" for k, size in study.measure_sizes().items())
             vesting = study.pool.state.vesting
             print(
-                f"round {number}: MB {sizes}; {len(vesting.accounts)} accounts, "
+                f"round {number}: MB {sizes}; {len(body.updates)} updates, "
+                f"{len(vesting.accounts)} accounts, "
                 f"{len(vesting.claims)} claims, {len(vesting.refunds.periods)} periods; "
                 f"max_suspect_percent {body.opening.max_suspect_percent}; "
                 f"{time.process_time() - start_time:.0f} CPU s",

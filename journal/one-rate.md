@@ -41,11 +41,22 @@ I had expected the first suspect audit in round 2. It came in round 5, behind ol
 
 With a `total_budget` of four rounds and 40 new Sybils a round, the honest keys get 3,483,840, as without Sybils, in rounds 1-4. In version 5 the last rounds were paused, and untested Sybils cost a round.
 
+On new seeds, with the rules as they are now:
+
+| Study | Result |
+|---|---|
+| `benchmarks.sybil_pay --sybils 100 --seed 613` | False updates cost honest keys nothing under all six attacks. |
+| `benchmarks.vested_pay --workers 600 --validators 40 --seed 612` | Honest keys vested every award. Keys that cheat in 1%, 10% and 50% of their rounds vested 0.97, 0.69 and 0.63 per honest update. |
+| The same with `--newcomer-round 1 --rounds 40 --seed 611` | 0.95, 0.55 and 0.46. Newcomers waited a median of 16 rounds. |
+| 150 random histories with commands about money, and 40 attacks on claims | No invariant failed, and `verify` accepted all. |
+| 30 attacks on claims that release 0.5.0 began, 15 with repriced periods | After the upgrade, all honest pay vested unless it had expired, no false pay did, and `verify` accepted both versions' rounds. |
+
 ## What it costs
 
 - The first two rounds of a flood are paid in full only when its keys have been audited. In a running pool without spare audits, that can take hundreds of rounds.
 - In a lasting flood, honest keys lose 1% of a full round. A period would otherwise have to keep a sample for every key that it ever paid, until the flood's last audit.
-- An honest newcomer's failed test then shares that 1%. It gets the common rate only if such updates are under 1% of the round.
+- An honest newcomer's failed test then shares that 1%. It gets the common rate only if such updates are under 1% of the round ([open](bugs/flood-lowers-failed-tests.md)).
+- As before, a period pools its rounds' forfeits. So the bound holds for what each round adds to the spending, while a refund can move money between the rounds of one period.
 
 ## Rules in version 6
 

@@ -5,6 +5,7 @@ committees, which makes full-size pools fast enough. `MachinePool` runs the whol
 """
 
 import random
+from collections import deque
 from collections.abc import Mapping
 from typing import NamedTuple
 
@@ -20,7 +21,7 @@ from devtools.study.replays import FALSE_SKETCH, TRUE_SKETCH
 from devtools.study.results import RoundOutcome
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey, Signed, hash_tagged
-from hearthline.protocol.ledger.backlog import select_separate_keys
+from hearthline.protocol.ledger.backlog import MAX_BACKLOG_ACCOUNT_COUNT, select_separate_keys
 from hearthline.protocol.ledger.periods import Award
 from hearthline.protocol.ledger.postings import Deferral
 from hearthline.protocol.ledger.suspects import compute_max_credit
@@ -35,7 +36,7 @@ from hearthline.protocol.scoring.rewards import PayInput, compute_worker_rewards
 from hearthline.protocol.scoring.rules import compute_rules
 from hearthline.protocol.shards import Shard
 
-FAILED_TEST = Work(divergence_ratio=4.2)
+FAILED_TEST = Work(divergence_ratio=8)
 NOISE = FAILED_TEST._replace(content="copy")
 
 
@@ -48,6 +49,7 @@ class Workload(NamedTuple):
     cheating_share: float = 0.2
     departure_share: float = 0.001  # of the keys, in each round
     failed_test_share: float = 0.02  # of the honest updates
+    max_backlog_count: int = MAX_BACKLOG_ACCOUNT_COUNT  # beyond which a newcomer gets no slot
 
     def build_parameters(self) -> Parameters:
         """Return settings under which every round has more work than its reward covers."""
@@ -78,7 +80,7 @@ class MachinePool:
 
 
 class LedgerPool(MachinePool):
-    """Every update is admitted, and every audit ends in the round that starts it."""
+    """Every audit ends in the round that starts it."""
 
     def run_round(self, works: Mapping[PublicKey, Work]) -> RoundBody:
         """Run a round of `works`."""
@@ -166,11 +168,12 @@ class GrowthStudy:
         count = round(workload.key_count * workload.cheating_share / 2)
         works = [*[FALSE_WORK, NOISE] * count, *[HONEST_WORK] * (workload.key_count - 2 * count)]
         self._works = {self._draw_key(): work for work in works}
+        self._waiting_works: deque[Work] = deque()
         honest_keys = [key for key, work in self._works.items() if work is HONEST_WORK]
         self.pool.state.established.vet_workers(honest_keys)
 
     def run_round(self) -> RoundBody:
-        """Run a round, and replace the keys that fail or leave."""
+        """Run a round, and replace the keys that fail or leave while the ledger has room."""
         rng, workload = self._rng, self._workload
         body = self.pool.run_round(
             {
@@ -183,7 +186,12 @@ class GrowthStudy:
         failed_keys = {audit.target.shard.worker for audit in body.audits if not audit.is_passed}
         for key in list(self._works):
             if key in failed_keys or rng.random() < workload.departure_share:
-                self._works[self._draw_key()] = self._works.pop(key)
+                self._waiting_works.append(self._works.pop(key))
+        room = (
+            workload.key_count + workload.max_backlog_count - len(self.pool.state.vesting.accounts)
+        )
+        for _ in range(min(room, len(self._waiting_works))):
+            self._works[self._draw_key()] = self._waiting_works.popleft()
         return body
 
     def measure_sizes(self) -> dict[str, int]:
@@ -199,4 +207,4 @@ class GrowthStudy:
         return {name: len(msgspec.msgpack.encode(part)) for name, part in parts.items()}
 
     def _draw_key(self) -> PublicKey:
-        return self._rng.randbytes(32).hex()
+        return world.build_keys(self._rng.randbytes(8).hex(), 1)[0]

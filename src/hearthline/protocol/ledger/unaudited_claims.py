@@ -92,9 +92,12 @@ def _expire_claims(
     last_round = compute_last_expiring_round(opening, ledger.false_claim_count)
     if last_round <= 0 and len(claims) <= MAX_CLAIM_COUNT:
         return
-    accounts, index = AccountIndex(ledger.accounts), AccountIndex(claims, CLAIM_SUFFIX)
+    accounts = AccountIndex(ledger.accounts)
     keys = {item: get_key(item) for item in claims}
     keys = {item: key for item, key in keys.items() if not (is_proven(key) or key in accounts)}
+    if last_round <= 0 and len(keys) <= MAX_CLAIM_COUNT:
+        return
+    index = AccountIndex(claims, CLAIM_SUFFIX)
     kept_keys = {key for item, key in keys.items() if claims[item].in_audit or claims[item].dispute}
     credible_keys = {key for item, key in keys.items() if not claims[item].is_suspect}
     max_count = MAX_CLAIM_COUNT + len(claims) - len(keys)
