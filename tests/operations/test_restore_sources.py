@@ -18,10 +18,11 @@ from hearthline.operations.restore_source import RestoreOptions
 from hearthline.pool.config import build_local_config, write_config
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
-from hearthline.pool.operator_record import OPERATOR_RECORD_FILE
+from hearthline.pool.operator_record import OPERATOR_RECORD_FILE, OperatorRecord, RecordedDeposit
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import get_public_key
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.pool_state import build_initial_state
 from tests.operations.test_log_archive import (
     KEY,
     destroy_coordinator,
@@ -239,3 +240,14 @@ async def test_no_step_after_a_restore_revives_a_returned_stake(cluster, tmp_pat
             stakes = await connection.coordinator.get_stakes()
     active = {key: stake.amount for key, stake in stakes.items() if stake.release_round is None}
     assert active == {held_key: amount}
+
+
+def test_recorded_deposits_are_restored_despite_lost_parameters_and_confirmations():
+    genesis = world.build_genesis(1, PARAMETERS)
+    state = build_initial_state(genesis, "0" * 64, genesis.configuration)
+    ((old_key, stake),) = state.stakes.items()
+    state.revoke_stakes([old_key])
+    deposits = {key: RecordedDeposit(key, 5) for key in (old_key, "1" * 64)}
+    OperatorRecord(deposits=deposits).restore_stakes(state)
+    assert [item.amount for item in state.stakes.values()] == [stake.amount + 5, 5]
+    assert state.parameters == PARAMETERS

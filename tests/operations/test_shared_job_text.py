@@ -1,5 +1,7 @@
 """Text that two jobs share is never held out once it is public, also after a restore."""
 
+import shutil
+
 import pytest
 from msgspec.structs import replace
 
@@ -12,6 +14,7 @@ from hearthline.pool.segments import (
     adopt_logged_segments,
     detect_lost_records,
     find_segment_record,
+    stamp_own_directory,
     write_segment_record,
 )
 from hearthline.protocol.errors import HearthlineError
@@ -120,9 +123,13 @@ def restore_large_segment(**history):
 
 
 def test_restore_without_the_records_of_lost_jobs_scores_on_no_earlier_text(tmp_path):
-    assert restore_large_segment(may_lack_records=detect_lost_records(tmp_path)) == 10**6
-    (tmp_path / "genesis.json").touch()
-    assert detect_lost_records(tmp_path)  # also in the next restore
+    (own_path := tmp_path / "own").mkdir()
+    stamp_own_directory(own_path)
+    copy_path = shutil.copytree(own_path, tmp_path / "copy")
+    assert [detect_lost_records(path) for path in (own_path, copy_path, tmp_path)] == [0, 1, 1]
+    stamp_own_directory(copy_path)
+    assert detect_lost_records(copy_path)  # also in the next restore
+    assert restore_large_segment(may_lack_records=True) == 10**6
     assert restore_large_segment() == 2 * 65
 
 

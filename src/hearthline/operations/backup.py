@@ -28,7 +28,7 @@ from hearthline.pool import directory as layout
 from hearthline.pool import files
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.operator_record import OPERATOR_RECORD_FILE
-from hearthline.pool.segments import mark_segments_logged, read_segment_records
+from hearthline.pool.segments import mark_segments_logged, read_segment_records, stamp_own_directory
 from hearthline.pool.settlement_files import SETTLEMENTS_DIRECTORY
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
@@ -77,6 +77,7 @@ async def create_backup(connection: PoolClients, pool: PoolDirectory, path: Path
             state = await _copy_whole_log(connection, pool, path / DATABASE_FILE_NAME)
             read_segment_records(pool.path, segments := await coordinator.get_segments())
             mark_segments_logged(pool.path, segments)
+            stamp_own_directory(pool.path)
             await asyncio.to_thread(_copy_pool_files, pool.path, path)
         missing_names = await fetch_missing_data(connection, pool, state, path)
         missing_rounds: set[int] = set()

@@ -7,7 +7,7 @@ import msgspec
 
 from hearthline.pool.files import acquire_lock, write_atomically
 from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.entries import RegisterValidator
+from hearthline.protocol.entries import ConfirmStakes, RegisterValidator
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.operator_entries import process_operator_entry
 from hearthline.protocol.pool_state import PoolState
@@ -52,9 +52,15 @@ class OperatorRecord(msgspec.Struct, frozen=True):
 
     def restore_stakes(self, state: PoolState) -> list[PublicKey]:
         """Give `state` the deposits and the ends of stakes that it lacks; return the ends' keys."""
+        # The pool accepted each deposit, under a minimum and after confirmations that may be lost.
+        parameters = state.parameters
+        state.parameters = msgspec.structs.replace(parameters, minimum_stake=1)
         for deposit_id, deposit in self.deposits.items():
+            if deposit_id not in state.deposit_ids and deposit.key in state.stakes:
+                process_operator_entry(state, ConfirmStakes((deposit.key,)))
             entry = RegisterValidator(deposit.key, deposit.amount, deposit_id)
             process_operator_entry(state, entry)
+        state.parameters = parameters
         ended_stakes = select_ended_stakes(state.stakes)
         later_stakes = {
             key: stake

@@ -9,15 +9,16 @@ from msgspec.structs import replace
 
 from hearthline.pool.directory import (
     CORPUS_DIRECTORY,
-    GENESIS_FILE,
     HELD_OUT_DIRECTORY,
     PUBLIC_DIRECTORY,
 )
+from hearthline.pool.directory_stamp import DirectoryStamp
 from hearthline.pool.files import write_atomically
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment
 
+_OWN_DIRECTORY_FILE = "own-directory"
 _LOST_RECORDS_FILE = "may-lack-records"
 
 
@@ -139,10 +140,16 @@ def _list_shared_roots(records: Sequence[SegmentRecord]) -> set[Digest]:
     }
 
 
+def stamp_own_directory(pool_path: Path) -> None:
+    """Record that the operator adds data and jobs from `pool_path`, and not from a copy of it."""
+    (path := pool_path / _OWN_DIRECTORY_FILE).touch()
+    DirectoryStamp(path).mark_valid()
+
+
 def detect_lost_records(pool_path: Path) -> bool:
-    """Return whether an incomplete restore, this one or an earlier one, created `pool_path`."""
+    """Return whether this or an earlier incomplete restore ran in a new directory or a copy."""
     marker_path = pool_path / _LOST_RECORDS_FILE
-    if not (pool_path / GENESIS_FILE).exists():
+    if not DirectoryStamp(pool_path / _OWN_DIRECTORY_FILE).is_valid:
         write_atomically(marker_path, b"")
     return marker_path.exists()
 
