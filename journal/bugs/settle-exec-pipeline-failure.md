@@ -6,3 +6,4 @@
 - **Fix:** `settle` and `watch` run the command in `bash -e -o pipefail`.
 - **Cost:** `--exec` needs bash. A command that ignores a failure on purpose needs `|| true`.
 - **Test:** `tests/coordinator/test_payment_commands.py::test_failure_of_any_program_leaves_the_payment_open`
+- **Follow-up:** A second tester noted that `bash -e` ignores a failure in `echo "id-$(pay)"`. An `ERR` trap in subshells now ends the command. `pay && log; echo id` still succeeds, since the shell counts a tested failure as handled.

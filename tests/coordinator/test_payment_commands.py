@@ -116,6 +116,10 @@ async def test_failure_of_any_program_leaves_the_payment_open(bank, tmp_path, te
     assert (await bank.settle_pool(bank.build_option(), "--retry=1-1"))["transfer_id"] == "id-1"
 
 
+async def test_failure_in_a_substitution_leaves_the_payment_open(bank):
+    await bank.expect_refusal("exit code 1.*--retry 1-1", '--exec=echo "id-$(false)"')
+
+
 async def test_concurrent_commands_pay_once(bank):
     command = [sys.executable, "-m", "hearthline", "settle", bank.pool.path, bank.build_option()]
     await asyncio.gather(

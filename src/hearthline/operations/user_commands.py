@@ -10,7 +10,9 @@ from hearthline.protocol.errors import HearthlineError
 
 _STDERR_DESCRIPTOR = 2
 # By default, a shell reports only the exit code of its last program.
-_BASH_COMMAND = ("bash", "-e", "-o", "pipefail", "-c")
+_BASH_COMMAND = ("bash", "-e", "-E", "-o", "pipefail", "-c")
+# Even then, it ignores a failed substitution in an argument, as in `echo "id-$(pay)"`.
+_TRAPS = "trap 'exit 1' USR1; trap '((BASH_SUBSHELL == 0)) || kill -USR1 $$' ERR; "
 _IS_WINDOWS = sys.platform == "win32"
 
 
@@ -28,7 +30,7 @@ def run_user_command(
         for name, value in variables.items()
     }
     exit_code = subprocess.call(
-        command if _IS_WINDOWS else [*_BASH_COMMAND, command],
+        command if _IS_WINDOWS else [*_BASH_COMMAND, _TRAPS + command],
         shell=_IS_WINDOWS,
         env=environment,
         stdout=output_file or _STDERR_DESCRIPTOR,

@@ -148,9 +148,9 @@ def stamp_own_directory(pool_path: Path) -> None:
 
 def detect_lost_records(pool_path: Path) -> bool:
     """Return whether this or an earlier incomplete restore ran in a new directory or a copy."""
-    marker_path = pool_path / _LOST_RECORDS_FILE
+    marker_path = pool_path / CORPUS_DIRECTORY / _LOST_RECORDS_FILE  # so that it is archived
     if not DirectoryStamp(pool_path / _OWN_DIRECTORY_FILE).is_valid:
-        write_atomically(marker_path, b"")
+        write_atomically(marker_path, b"A restore may have lost records of this directory.\n")
     return marker_path.exists()
 
 
