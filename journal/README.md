@@ -31,7 +31,7 @@ How it stays fast and right under load and faults:
 9. **[Waiting for a busy node](retry-storm.md).** Clients took slow answers for failures and overloaded storage with TLS handshakes, so nodes report progress
    and clients keep their connections: 2,000 of 2,000 reveals got a receipt instead of 1,346.
 10. **[Restoring from the log's archive](log-archive.md).** A restore inferred what lost rounds had disclosed, which caused 36 bugs, so a round waits until its
-    opening is archived: 300 losses of all coordinators cost no final round older than 0.3 s.
+    opening is archived, and [is final only once its log is](archived-log.md): 150 losses of all coordinators cost no final round.
 
 The other entries follow, by the protocol version for which they were written. Later entries replace the rules of earlier ones.
 

@@ -1,5 +1,7 @@
 # A restore from the log's archive
 
+Since protocol version 6, the archive [holds the log](archived-log.md), and no final round is lost.
+
 ## The problem
 
 A pool that lost its coordinators' disks lost every round since the last manual backup. The restore then [inferred](backup.md) what those rounds had

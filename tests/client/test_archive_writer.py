@@ -25,7 +25,7 @@ class FakeArchive(ArchiveClient):
     def list_holders(self, name):
         return {node for node, item in self.versions.items() if item.get(name.slot) == name.version}
 
-    async def list_objects(self, node_name):
+    async def list_objects(self, node_name, omits_rounds=False):
         if node_name in self.unreachable_names:
             raise ConnectionRefusedError
         return ArchiveListing(node_name, dict(self.versions[node_name]), 0)

@@ -83,6 +83,13 @@ async def test_checkpoint_replaces_the_log_of_a_final_round(tmp_path):
         number = (await cluster.finish_round()).round_number
         await wait_until(lambda: read_checkpoint_version(cluster).final_round_number == number)
 
+        client = ArchiveClient(cluster.client, cluster.pool.secret)
+        slots = (await client.list_objects("storage-0")).versions
+        listing = await client.list_objects("storage-0", omits_rounds=True)
+        omitted_slots = {slot for slot in slots if slot.startswith("round-")}
+        assert omitted_slots and omitted_slots.isdisjoint(listing.versions)
+        assert {STATE_SLOT, CHECKPOINT_SLOT} < listing.versions.keys()
+
         def list_replaced_segments():
             version = list_versions(cluster, "storage-0")[CHECKPOINT_SLOT]
             paths = tmp_path.glob("nodes/storage-0/log-archive/log-*")

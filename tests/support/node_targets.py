@@ -45,7 +45,7 @@ async def run_coordinator_without_archive(pool, name):
     from hearthline.client.log_archive import ArchiveClient
     from hearthline.coordinator.node import run_coordinator
 
-    async def refuse_connection(*_):
+    async def refuse_connection(*_, **__):
         raise ConnectionRefusedError
 
     ArchiveClient.list_objects = refuse_connection

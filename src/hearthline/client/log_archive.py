@@ -89,11 +89,12 @@ class ArchiveClient:
         self._signing_key = derive_signing_key(secret)
         self._process_ids: dict[str, str] = {}  # by node name, from the last listing
 
-    async def list_objects(self, node_name: str) -> ArchiveListing:
+    async def list_objects(self, node_name: str, omits_rounds: bool = False) -> ArchiveListing:
         """Return the listing of the node `node_name`."""
         options = self._build_options("GET", "")
+        path = LOG_ARCHIVE_PATH + "?omits_rounds=true" * omits_rounds
         listing = await self.storage.send_request(
-            node_name, "GET", LOG_ARCHIVE_PATH, ArchiveListing, timeout=_READ_TIMEOUT, **options
+            node_name, "GET", path, ArchiveListing, timeout=_READ_TIMEOUT, **options
         )
         self._process_ids[node_name] = listing.process_id
         return listing
@@ -135,7 +136,7 @@ class ArchiveClient:
     ) -> ResultT:
         """Only a listing learns of a restart, because the node may then lack earlier objects."""
         if node_name not in self._process_ids:
-            await self.list_objects(node_name)
+            await self.list_objects(node_name, omits_rounds=True)
         return await send_request(format_target(self._process_ids[node_name], str(name)))
 
     def _build_options(self, method: str, name: str, body_digest: str = "") -> dict[str, Any]:
@@ -146,7 +147,10 @@ class ArchiveClient:
 class ArchiveWriter:
     """Writes to the first `replica_count` hosts of a fixed ranking, and hedges a lagging one."""
 
-    def __init__(self, client: ArchiveClient, replica_count: int) -> None:
+    def __init__(
+        self, client: ArchiveClient, replica_count: int, omits_rounds: bool = False
+    ) -> None:
+        self._omits_rounds = omits_rounds  # from its listings
         self.replica_count = replica_count
         self.bucket_version = ""  # the highest of the last listings
         self._client = client
@@ -174,7 +178,8 @@ class ArchiveWriter:
         selected = {*holders, *ranking[:count], *sorted(ranking, key=self._is_avoided)[:count]}
 
         async def list_node(name: str) -> ArchiveListing:
-            if (listing := await self._client.list_objects(name)).node_name != name:
+            listing = await self._client.list_objects(name, self._omits_rounds)
+            if listing.node_name != name:
                 raise RefusedError(ErrorCode.UNAVAILABLE, f"its URL leads to {listing.node_name}")
             return listing
 

@@ -14,7 +14,7 @@ from hearthline.coordinator.round_tables import (
     read_chunk,
     read_last_round_number,
 )
-from hearthline.pool.log_archive import format_version
+from hearthline.pool.log_archive import ROUND_SLOT_PREFIX, format_version
 from hearthline.protocol.crypto import Digest, PublicKey, hash_tagged
 from hearthline.protocol.genesis import StorageNode, compute_pool_id
 from hearthline.protocol.pool_state import PoolState
@@ -140,7 +140,7 @@ def decode_state_slot(content: bytes) -> HeadObject | StateObject:
 
 def format_round_slot(round_number: int, body_digest: Digest) -> str:
     """Return the slot of a final round. A fork of the pool has other slots."""
-    return f"round-{round_number}-{body_digest[:16]}"
+    return f"{ROUND_SLOT_PREFIX}{round_number}-{body_digest[:16]}"
 
 
 def read_round_slots(connection: Connection, last_round: int) -> dict[int, str]:

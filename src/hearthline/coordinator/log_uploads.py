@@ -90,7 +90,7 @@ class LogUploader:
         self._storage_version: int | None = None  # of the nodes in `_storage`
         self._listed_version: int | None = None  # the storage version of the last listing
         self._client = ArchiveClient(self._storage, pool.secret)
-        self._writer = ArchiveWriter(self._client, 1)
+        self._writer = ArchiveWriter(self._client, 1, omits_rounds=True)
         self._checkpoint_writer = ArchiveWriter(self._client, 1)
         self._checkpoint_lock = asyncio.Lock()
         self._checkpoint_progress = Progress()  # of the last that this process found or stored

@@ -33,6 +33,7 @@ LOG_ARCHIVE_DIRECTORY = "log-archive"
 STATE_SLOT = "state"  # the head of the log; up to release 0.5.0, the whole state
 CHECKPOINT_SLOT = "checkpoint"
 SEGMENT_SLOT_PREFIX = "log-"  # followed by the indexes of the segment's first and last record
+ROUND_SLOT_PREFIX = "round-"
 ADDRESSES_SLOT = "addresses"  # only up to release 0.5.0
 FENCE_SLOT = "fence"  # no state or addresses with a lower version are acknowledged
 FIRST_VERSION = "0"  # also the only version of an immutable object
@@ -224,10 +225,10 @@ class ObjectDirectory:
         with self.stamp.record_change():
             remove_temporary_files(self._path)
 
-    def list_versions(self) -> dict[str, str]:
-        """Return the highest version of each slot."""
+    def list_versions(self, omits_rounds: bool = False) -> dict[str, str]:
+        """Return the highest version of each slot. The rounds are most of an old pool's slots."""
         with self._lock:
-            return select_latest_versions(self._list_names())
+            return select_latest_versions(self._list_names(omits_rounds=omits_rounds))
 
     def is_fenced(self, name: ObjectName) -> bool:
         """Return whether `name` is from a coordinator that a restore has replaced."""
@@ -250,7 +251,11 @@ class ObjectDirectory:
         with self.stamp.record_change():
             write_atomically(self._path / str(name), blake3(data).digest() + data, 0o600)
             with self._lock:
-                names = self._list_names(None if name.slot == CHECKPOINT_SLOT else name.slot)
+                names = (
+                    self._list_names(omits_rounds=True)
+                    if name.slot == CHECKPOINT_SLOT
+                    else self._list_names(name.slot)
+                )
                 for outdated in set(names).difference(select_latest_versions(names).items()):
                     (self._path / str(outdated)).unlink(missing_ok=True)
 
@@ -259,9 +264,11 @@ class ObjectDirectory:
         with self.stamp.record_change():
             (self._path / str(name)).unlink(missing_ok=True)
 
-    def _list_names(self, slot: str | None = None) -> list[ObjectName]:
+    def _list_names(self, slot: str | None = None, omits_rounds: bool = False) -> list[ObjectName]:
         prefix = "" if slot is None else f"{slot}."
         with suppress(FileNotFoundError):
             texts = (text for text in os.listdir(self._path) if text.startswith(prefix))
+            if omits_rounds:
+                texts = (text for text in texts if not text.startswith(ROUND_SLOT_PREFIX))
             return [name for name in map(parse_object_name, texts) if name]
         return []

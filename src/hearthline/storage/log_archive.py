@@ -141,7 +141,8 @@ class LogArchiveService:
         self._check_signature(request)
         await self._wait_for_bucket(lambda: self._bucket_version is not None)
         has_received_state = self._has_received_state  # `versions` must include that state
-        versions = await self._disk.run_read(self._directory.list_versions)
+        list_versions = partial(self._directory.list_versions, "omits_rounds" in request.query)
+        versions = await self._disk.run_read(list_versions)
         listing = ArchiveListing(
             self._context.name,
             versions,
