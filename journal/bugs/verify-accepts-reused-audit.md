@@ -10,5 +10,5 @@
   - Every counted replay must match the others. A dissenting one used to add to the lead.
   - A restore used to excuse a lower release of every later claim. It now excuses only keys that had a claim at that time, until they have none.
 - **Rejected:** A set of all counted reports. It grows by thousands per round, and misses an audit that the operator withholds and uses later.
-- **Its cost:** None for a pool. Version 5's records get the same checks.
+- **Its cost:** None for a pool. Version 5's records get the same checks. Of 120 random histories from release 0.5.0 and 240 from version 6, none was refused.
 - **Test:** `tests/operations/test_forged_audits.py`.

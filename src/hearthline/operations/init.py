@@ -107,8 +107,7 @@ def create_pool(
         references = references or _create_keys(path, "reference", reference_count)
         parameters = replace(parameters, reference_workers=tuple(dict.fromkeys(references)))
         validators = [*validator_keys, *_create_keys(path, "validator", validator_count)]
-        if fixed_names.isdisjoint(("committee_size", "quorum_size")):
-            parameters = fit_committee_size(parameters, len(set(validators)))
+        parameters = fit_committee_size(parameters, len(set(validators)))  # as each round does
         if "quorum_size" not in fixed_names:
             parameters = fit_quorum_size(parameters, len(set(validators)), report_progress)
 
