@@ -200,6 +200,20 @@ def test_cutoff_waits_for_timely_reservations_for_a_bounded_time(delay_ms, expec
     assert [standings[key] for key in WORKERS[:2]] == [expected, "late"]
 
 
+def test_cutoff_waits_for_a_retry_after_a_storage_outage_that_moves_no_deadline():
+    pool = create_pool(7, commit_window_ms=60_000)
+    pool.vet_workers(WORKERS[:2])
+    pool._open_round()
+    machine, opened_ms = pool.machine, pool.machine.time_ms
+    advance_time(machine, opened_ms + 1000)
+    advance_time(machine, opened_ms + MIN_CUTOFF_MS + 500, live_nodes=())
+    for key in WORKERS[:2]:
+        advance_time(machine, machine.time_ms + 1500)
+        reserve_slot(machine, key)
+    standings = machine._round.submissions.admission.standings
+    assert [standings[key] for key in WORKERS[:2]] == ["eligible", "late"]
+
+
 def test_contested_draw_waits_for_a_timely_ticket():
     machine = open_machine(max_workers=2, commit_window_ms=60_000)
     seed = machine.get_opening().public_seed

@@ -127,9 +127,31 @@ async def test_node_that_was_paused_while_the_mean_was_replaced_serves_the_final
         sender = means.MeanSender(context, relay := AsyncMock(), AsyncMock())
         await sender.send_mean(Mock(), 1, 0, False)
         final_mean = BlobRef("1" * 64, 1)
-        context._status = Mock(round_number=2, final_round_number=1, final_mean=final_mean)
+        context._status = Mock(
+            round_number=2, final_round_number=1, final_mean=final_mean, lost_rounds=()
+        )
         await sender.send_mean(Mock(), 1, 0, False)
         relay.cache_blob.assert_awaited_with(final_mean)
+
+
+async def test_node_that_cannot_start_a_final_mean_sends_its_worker_elsewhere(tmp_path):
+    async with run_relaying_node(tmp_path, MEAN_DATA) as context:
+        sender = means.MeanSender(context, AsyncMock(), AsyncMock())
+        sender._sender.send_chunks.side_effect = TimeoutError
+        context._status = Mock(
+            final_round_number=1, final_mean=BlobRef("1" * 64, 1), lost_rounds=()
+        )
+        with patch.object(context.store, "get_path", return_value=tmp_path):
+            assert (await sender.send_mean(Mock(), 1, 0, False)).status == 204
+            with pytest.raises(RefusedError, match="overloaded"):
+                await sender.send_mean(Mock(), 1, 2, False)
+
+
+async def test_poll_ends_when_a_restore_has_lost_its_round(tmp_path):
+    async with run_relaying_node(tmp_path, MEAN_DATA) as context:
+        context._status = Mock(round_number=1, final_round_number=1, lost_rounds=((2, 3),))
+        with pytest.raises(RefusedError, match="not_found"):
+            await means.MeanSender(context, AsyncMock(), AsyncMock()).send_mean(Mock(), 2, 0, False)
 
 
 async def test_polls_expire_are_limited_and_end_when_their_round_is_skipped(single_node_cluster):
@@ -204,7 +226,7 @@ async def run_relaying_node(directory, mean_data):
         pool, "storage-0", store, Mock(), StorageClient(pool.config.storage_nodes)
     )
     mean = BlobRef(compute_digest(MEAN_DATA), len(MEAN_DATA))
-    context._status = Mock(round_number=1, final_round_number=0, mean=mean)
+    context._status = Mock(round_number=1, final_round_number=0, mean=mean, lost_rounds=())
     context.may_finish = asyncio.Event()
 
     async def generate_chunks():
@@ -224,7 +246,9 @@ async def test_node_that_still_relays_the_mean_at_finality_serves_it(tmp_path):
         sender = means.MeanSender(context, BlobRelay(context), blob_sender)
         assert (await sender.send_mean(Mock(), 1, 0, True)).status == 204
         mean = context.status.mean
-        context._status = Mock(round_number=1, final_round_number=1, mean=None, final_mean=mean)
+        context._status = Mock(
+            round_number=1, final_round_number=1, mean=None, final_mean=mean, lost_rounds=()
+        )
         with pytest.raises(RefusedError, match="not_found"):  # a stalled relay holds no worker
             await sender.send_mean(Mock(), 1, 0, True)
         context.may_finish.set()

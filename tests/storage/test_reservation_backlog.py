@@ -28,7 +28,7 @@ async def test_timely_reservation_is_held_until_its_answer(arrival_ms, expected)
 
 
 async def test_refused_reservation_stays_timely_until_its_retry_but_not_for_ever(monkeypatch):
-    monkeypatch.setattr(reservation_backlog, "RETRY_TIMEOUT_S", 0.01)
+    monkeypatch.setattr(reservation_backlog, "RESERVATION_RETRY_MS", 10)
     now_ms = 4000
     backlog = ReservationBacklog(arrivals_ms := {}, lambda: now_ms)
     refuse_reservation(backlog, now_ms)

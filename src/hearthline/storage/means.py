@@ -7,6 +7,7 @@ from functools import partial
 
 from aiohttp import web
 
+from hearthline.client.wire import is_round_published
 from hearthline.protocol.arithmetic.packing import pack_block
 from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
 from hearthline.protocol.crypto import Digest
@@ -25,6 +26,7 @@ from hearthline.storage.transfers import TransferKind
 from hearthline.timing import NODE_TIMEOUT_S
 
 MAX_MEAN_REQUESTS = 8192  # and at most a quarter of RLIMIT_NOFILE
+_MIN_URGENT_WAIT_S = 1.0  # a poll that moved here has less, and must not move on at once
 
 
 class MeanSender:
@@ -42,7 +44,7 @@ class MeanSender:
         self, request: web.Request, round_number: int, timeout_s: float, may_pack: bool
     ) -> web.StreamResponse:
         """Answer `request` with the round's mean, or with 204 if it cannot start in `timeout_s`."""
-        context, is_over = self._context, partial(_is_round_over, round_number)
+        context, is_over = self._context, partial(is_round_published, round_number=round_number)
         end_s = asyncio.get_running_loop().time() + timeout_s + NODE_TIMEOUT_S / 3
 
         def find_mean(status: Status) -> BlobRef | None:
@@ -56,6 +58,7 @@ class MeanSender:
                 async for chunk in chunks:
                     yield chunk
 
+        is_urgent = is_over(context.status) and timeout_s >= _MIN_URGENT_WAIT_S
         with self._request_limit.acquire_slot():
             await context.wait_for_status(
                 lambda status: find_mean(status) or is_over(status) or context.is_slow, timeout_s
@@ -76,6 +79,8 @@ class MeanSender:
             # Only after one more wait for the relay: the model has three times the bytes.
             if is_over(status) and not (mean and context.store.get_path(mean.digest)):
                 raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} is over")
+            if is_urgent:  # further polls here would keep the worker from the next round
+                raise RefusedError(ErrorCode.OVERLOADED, "this node is slow to send the mean")
             if mean is None:
                 await wait_until_connected(context.coordinator)
             return web.Response(status=web.HTTPNoContent.status_code)
@@ -105,7 +110,3 @@ class MeanSender:
                     parser.parse_chunk(bytes(chunk))
                     await file.drain()
             return await store.add_file(file, location)
-
-
-def _is_round_over(round_number: int, status: Status) -> bool:
-    return status.final_round_number >= round_number

@@ -8,9 +8,7 @@ import contextlib
 from collections.abc import Callable, Hashable, Iterator
 
 from hearthline.protocol.errors import RefusedError
-from hearthline.timing import MAX_RETRY_DELAY_S
-
-RETRY_TIMEOUT_S = 2 * MAX_RETRY_DELAY_S  # within which a refused worker asks again
+from hearthline.protocol.rounds.admission import RESERVATION_RETRY_MS
 
 
 class ReservationBacklog:
@@ -26,7 +24,7 @@ class ReservationBacklog:
         """Hold `arrival_ms` while a timely reservation is forwarded, and after a retryable refusal.
 
         A refused worker asks again, so each later reservation counts as timely until no refusal
-        has occurred for `RETRY_TIMEOUT_S`. That ends at the pool time `end_ms`.
+        has occurred for `RESERVATION_RETRY_MS`. That ends at the pool time `end_ms`.
         """
         if arrival_ms <= end_ms:
             arrival_ms = min(arrival_ms, self._arrivals_ms.get(self, arrival_ms))
@@ -48,4 +46,4 @@ class ReservationBacklog:
             self._expiry.cancel()
         self._arrivals_ms.setdefault(self, arrival_ms)
         loop = asyncio.get_running_loop()
-        self._expiry = loop.call_later(RETRY_TIMEOUT_S, self._arrivals_ms.pop, self)
+        self._expiry = loop.call_later(RESERVATION_RETRY_MS / 1000, self._arrivals_ms.pop, self)

@@ -368,7 +368,7 @@ async def join_pool(
     urls: str | Iterable[str],
     directory: Path | str,
     *,
-    cache_directory: Path | None = None,
+    cache_directory: Path | str | None = None,
     pool_id: Digest | None = None,
     device: str = "cpu",
     max_mbit: float | None = None,
@@ -380,6 +380,8 @@ async def join_pool(
     `max_mbit` limits the uploads of updates.
     """
     check_upload_limit(max_mbit)
+    urls = [url.strip() for url in urls.split(",")] if isinstance(urls, str) else list(urls)
+    cache_directory = None if cache_directory is None else Path(cache_directory)
     state = WorkerDirectory(Path(directory))
     with lock_directory(state.path):
         remove_temporary_files(state.path)

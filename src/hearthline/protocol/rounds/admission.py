@@ -12,6 +12,7 @@ from hearthline.protocol.records import RoundOpening, Status
 from hearthline.protocol.scoring.decisions import Standing
 
 MIN_CUTOFF_MS = 5000  # or a quarter of the commit window, however early the draw is
+RESERVATION_RETRY_MS = 2000  # within which a worker repeats a reservation that has failed
 _TICKET_BIT_COUNT = 256
 
 

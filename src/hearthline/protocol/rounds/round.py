@@ -39,6 +39,7 @@ from hearthline.protocol.records import (
     derive_challenge_seed,
 )
 from hearthline.protocol.rounds.admission import (
+    RESERVATION_RETRY_MS,
     Admission,
     compute_backlog_limit_ms,
     compute_cutoff_ms,
@@ -129,6 +130,7 @@ class Round:
         self.abandon_reason: str | None = None
         self.timeline_ms = {"opened": pool.time_ms}
         self._milestones: dict[str, int] = {}
+        self._retry_end_ms = -1  # of reservations, after storage has lacked a write quorum
         self._pool = pool
         self._batch_usage = pool.batch_usage  # a new job replaces the pool's
         self._spec = spec
@@ -306,6 +308,8 @@ class Round:
         """Close the draw and end the cutoff, unless a timely reservation could still lose by it."""
         now_ms, admission = self._pool.time_ms, self.submissions.admission
         draw_ms = self.windows.deadlines.draw_deadline_ms
+        if self.windows.describe_missing_quorum():
+            self._retry_end_ms = now_ms + RESERVATION_RETRY_MS
         if not admission.is_draw_closed:
             if now_ms <= draw_ms or (
                 admission.is_full and self._has_unlogged_reservations(draw_ms)
@@ -320,10 +324,12 @@ class Round:
             self._end_cutoff()
 
     def _has_unlogged_reservations(self, due_ms: int) -> bool:
-        """Return whether a live storage node may hold a reservation that arrived by `due_ms`."""
+        """Return whether storage may hold, or may have failed, a reservation sent by `due_ms`."""
         storage, parameters = self._pool.storage_health, self.opening.parameters
         if self._pool.time_ms > due_ms + compute_backlog_limit_ms(parameters):
             return False
+        if self._pool.time_ms <= self._retry_end_ms:
+            return True
         down_nodes = storage.get_down_nodes(parameters.storage_timeout_ms)
         return not set(down_nodes).issuperset(storage.get_undrained_nodes(due_ms))
 
