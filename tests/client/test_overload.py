@@ -281,6 +281,22 @@ def test_at_most_two_lagging_nodes_get_a_reveal(start_s, has_allowance, expected
     assert list_transfers(start_s, has_allowance) == list(expected)
 
 
+@pytest.mark.parametrize(
+    ("size", "lead_s", "expected"),
+    [(70_000, 6, True), (70_000, 4, False), (2**20, 4, True), (2**20, 0.4, False)],
+)
+def test_upload_asks_for_its_turn_unless_that_could_make_it_late(size, lead_s, expected):
+    async def send_request(*arguments, expect100, **options):
+        return [expect100]
+
+    async def upload_reveal():
+        transport = SimpleNamespace(send_request=send_request)
+        upload = RevealUpload(transport, REVEAL, bytes(size), "a", lead_s - 5, lead_s)
+        return await upload.obtain_receipt()
+
+    assert run_in_virtual_time(upload_reveal(), random.Random(0)) == [expected]
+
+
 async def test_late_poll_keeps_the_home_while_no_other_node_answers(monkeypatch):
     monkeypatch.setattr(home_transport, "NODE_TIMEOUT_S", 0.05)
     monkeypatch.setattr(home_transport, "ABANDON_TIMEOUT_S", 600)

@@ -29,6 +29,7 @@ from hearthline.timing import ABANDON_TIMEOUT_S, POLL_INTERVAL_S, STALL_TIMEOUT_
 REPORTS_CONTENT_TYPE = "application/x-ndjson"
 
 _REPORT_INTERVAL_SHARE = 0.5  # of the least probe interval
+_MAX_ONE_FLIGHT_SIZE = 2**17  # such an update arrives as soon as a request for its turn would
 MAX_TRACE_LENGTH = 16
 _SERVER_TIMING_PATTERN = re.compile(r"(\w{1,20});dur=([0-9]{1,9})")
 
@@ -234,7 +235,9 @@ class RevealSender(ABC):
         if self._commit_receipt is not None:
             headers[RECEIPT_HEADER] = msgspec.json.encode(self._commit_receipt).decode()
         # Asking for a turn costs a round trip, for which the last moments have no time.
-        is_last_moment = 0 < self._deadline_s - start_s < STALL_TIMEOUT_S
+        is_small = len(self._data) <= _MAX_ONE_FLIGHT_SIZE and self._send_by_s > -math.inf
+        last_s = self._send_by_s if is_small else self._deadline_s - STALL_TIMEOUT_S
+        is_last_moment = last_s < start_s < self._deadline_s
         transfer.body = AbortableBody(generate_body())  # type: ignore[arg-type]
         try:
             return await self._transport.send_request(
