@@ -120,3 +120,17 @@ def test_upload_without_spare_time_survives_a_short_cut_of_all_nodes(lead_ms, du
     faults = [Fault("cut", name, start_ms, start_ms + duration_ms) for name in list_node_names(5)]
     assert run_long_uploads(faults, 1000)[0] == WORKER_COUNT
     assert duration_ms > 2000 or run_long_uploads(faults, -1000)[0] == 0  # else there is a grace
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="moves-without-credit")
+def test_long_upload_survives_a_node_that_is_silent_before_its_first_probe():
+    fault = Fault("pause", NAMES[0], DEADLINE_MS - FAILOVER_MS - 26_000, 10**9)
+    assert run_long_uploads([fault], FAILOVER_MS)[0] == WORKER_COUNT
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="moves-without-credit")
+def test_long_upload_survives_a_node_whose_link_slows_down():
+    leads_ms = [(3000, 27_000 + FAILOVER_MS)] * WORKER_COUNT
+    options = {"max_shares": {NAMES[0]: 0.5}, "slow_span_ms": (DEADLINE_MS - 24_000, 10**9)}
+    simulation = WindowSimulation(PARAMETERS, 3, [], leads_ms, 1, 27_000, **options)
+    assert count_receipts(simulation.run_until_seal().reveals.values()) == WORKER_COUNT

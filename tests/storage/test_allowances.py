@@ -180,3 +180,12 @@ def test_move_is_credited_only_after_a_failure_and_with_a_recent_proof(
     node.allowances.claim_start(KEY, UploadStart(10_000, issued_ms))
     node.allowances.decide_claim(KEY, has_node_failed)
     assert node.find_expiry_ms(1000) == expected_ms
+
+
+def test_node_credits_only_one_move_of_an_upload():
+    node = Node(50_000)
+    assert node.allowances.claim_start(KEY, UploadStart(40_000, 49_000))
+    node.allowances.decide_claim(KEY, True)
+    node.run_until(DEADLINE_MS + 5000)  # its sender is at another node meanwhile
+    assert not node.allowances.claim_start(KEY, UploadStart(40_000, node.now_ms))
+    assert node.find_expiry_ms(1000) == 4900

@@ -4,13 +4,17 @@ import asyncio
 import itertools
 
 import pytest
+from yarl import URL
 
 from hearthline.client.reveal_sender import UploadState
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.upload_limiter import UploadLimiter
+from hearthline.pool.config import find_free_ports
+from hearthline.protocol.errors import RefusedError
 from hearthline.storage.upload_queue import UploadQueue
 from tests.support.refusals import get_refusal_code
 from tests.support.storage_cluster import read_raw_response, run_proxied_cluster, wait_until
+from tests.support.tcp_proxy import TcpProxy
 
 NODE = "storage-0"
 
@@ -135,3 +139,17 @@ async def test_proof_of_a_healthy_node_or_a_forged_one_gains_no_time(cluster, is
         cluster.processes.resume_node(NODE)
     assert "code" in await read_raw_response(reader)
     writer.close()
+
+
+@pytest.mark.xfail(strict=True, raises=RefusedError, reason="moves-without-credit")
+async def test_slow_upload_survives_a_node_that_only_its_worker_cannot_reach(cluster):
+    (item,) = await cluster.open_reveal_window(reveal_window_ms=20_000, storage_timeout_ms=600_000)
+    cluster.client.upload_limiter = UploadLimiter(len(item.data) / 12)
+    (port,), node_port = find_free_ports(1), URL(cluster.client.urls[NODE]).port
+    async with TcpProxy(port, node_port) as proxy:
+        cluster.client.urls[NODE] = f"http://127.0.0.1:{port}"
+        upload = RevealUpload(cluster.client, item.reveal, item.data, cluster.names)
+        task = asyncio.create_task(upload.obtain_receipt())
+        await wait_until(lambda: proxy.received_size > 0.75 * len(item.data))
+        proxy.is_forwarding.clear()
+        await task

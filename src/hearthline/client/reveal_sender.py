@@ -79,8 +79,8 @@ class Transfer:
     next_report_s: float = -math.inf  # when the next is due
 
     def record_proof(self, state: UploadState) -> None:
-        """Keep the proof in `state`, unless its node has lost the upload."""
-        if state.is_active or state.offset:
+        """Keep the proof in `state`, if it has one."""
+        if state.start_proof:
             self.start_proof, self.proof_s = state.start_proof, time.monotonic()
 
 
@@ -237,7 +237,7 @@ class RevealSender(ABC):
         # Asking for a turn costs a round trip, for which the last moments have no time.
         is_small = len(self._data) <= _MAX_ONE_FLIGHT_SIZE and self._send_by_s > -math.inf
         last_s = self._send_by_s if is_small else self._deadline_s - STALL_TIMEOUT_S
-        is_last_moment = last_s < start_s < self._deadline_s
+        is_last_moment = last_s < start_s < self._deadline_s and "start_proof" not in query
         transfer.body = AbortableBody(generate_body())  # type: ignore[arg-type]
         try:
             return await self._transport.send_request(

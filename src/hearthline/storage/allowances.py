@@ -54,6 +54,7 @@ class _Clock:
     arrival_ms: int | None = None  # of the last byte
     delay_ms: float = 0.0  # for which the clock has stopped at this node
     moved_ms: int = 0  # lost on a failed node
+    has_moved: bool = False  # each node credits one move, so that no sender can go in circles
     claimed_ms: int = 0  # the same, until that failure is confirmed or refuted
     unearned_ms: float = 0.0  # of a full link, for which its bytes do not account yet
     earned_ms: float = 0.0  # the further time that its bytes account for
@@ -179,7 +180,7 @@ class UploadAllowances:
 
         If so, the upload counts as pending until `decide_claim`.
         """
-        if not (clock := self._open_clocks.get(key)) or clock.claimed_ms:
+        if not (clock := self._open_clocks.get(key)) or clock.claimed_ms or clock.has_moved:
             return False
         is_recent = clock.start_ms - start.issued_ms <= 1000 * ABANDON_TIMEOUT_S
         if is_recent and (lost_ms := clock.start_ms - start.start_ms) > clock.moved_ms:
@@ -190,7 +191,7 @@ class UploadAllowances:
         """Credit the time of `claim_start` if its node has failed."""
         if clock := self._clocks.get(key):
             clock.moved_ms = max(clock.moved_ms, clock.claimed_ms * has_node_failed)
-            clock.claimed_ms = 0
+            clock.has_moved, clock.claimed_ms = clock.has_moved or clock.moved_ms > 0, 0
 
     def get_start(self, key: UploadKey, now_ms: int) -> UploadStart | None:
         """Return what another node may credit if this one fails, if `key` is timely at its pace."""

@@ -60,6 +60,6 @@ class StartProofs:
             async with asyncio.timeout(NODE_TIMEOUT_S):
                 state = await peers.send_request(name, "GET", NODE_STATE_PATH, UploadState)
         except REQUEST_ERRORS:
-            return True
+            return name not in peers.health.cut_names  # else a coordinator still reaches it
         lacks_log = self._heartbeats.is_connected and not state.is_connected
         return lacks_log or state.interrupted_ms >= since_ms
