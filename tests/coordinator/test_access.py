@@ -83,7 +83,7 @@ async def test_draw_gives_scarce_slots_to_some_keys_and_refuses_the_others(clust
             assert (await cluster.client.submit_commit(commit)).body.worker == commit.key
 
 
-@pytest.mark.parametrize("version", ["2", "6"])
+@pytest.mark.parametrize("version", ["2", "5", "7"])
 async def test_client_of_another_version_gets_a_final_refusal(cluster, version):
     url = f"{cluster.urls['coordinator-0']}/v1/pool"
     async with cluster.session.get(url, headers={"Hearthline-Protocol": version}) as response:

@@ -233,6 +233,24 @@ def test_stored_pool_verifies_and_vests_its_pending_pay(tmp_path, release):
         assert all(result["is_model_checked"] for result in results)
 
 
+def test_archive_of_version_5_restores_its_rounds_and_settlements(tmp_path):
+    pool = PoolDirectory(extract_fixture("pool-0.5.0", tmp_path) / "pool")
+    database_path = pool.get_node_directory("coordinator-0") / "coordinator.db"
+    with closing(sqlite3.connect(database_path)) as database:
+        (round_count,) = database.execute("SELECT count(*) FROM rounds").fetchone()
+    settlement = get_settlement_path(pool, 1).read_bytes()
+    for path in (database_path.parent, pool.path / "settlements"):
+        shutil.rmtree(path)
+    result = invoke_json("pool", "restore", pool.path, "--archive-is-current")
+    assert (result["is_complete"], result["final_round_number"]) == (True, round_count)
+    assert get_settlement_path(pool, 1).read_bytes() == settlement
+    with LocalPool(pool) as nodes:
+        start_servers(nodes)
+        upgrade_stored_pool(pool, nodes.urls[0], "0.5.0")
+        results = invoke_json("verify", nodes.urls[0], "--first-round=1")
+        assert [item["is_model_checked"] for item in results] == [True] * round_count
+
+
 def test_stored_pool_is_job_1_and_its_pay_is_audited_in_job_2(tmp_path):
     pool = PoolDirectory(extract_fixture("pool-0.4.0", tmp_path) / "pool")
     with LocalPool(pool) as nodes:

@@ -2,7 +2,7 @@
 
 import asyncio
 
-from hearthline.operations import restore
+from hearthline.operations.administration import fetch_seen_round
 from tests.support.storage_cluster import wait_until
 
 NODE = "storage-0"
@@ -20,10 +20,7 @@ async def test_node_without_a_coordinator_is_unhealthy_but_tells_a_restore_its_r
     await cluster.open_reveal_window()
     cluster.processes.kill_node("coordinator-0")
     await wait_until(is_unhealthy, 40)
-    assert (
-        await restore._fetch_seen_round(cluster.pool.config, cluster.session)
-        == cluster.round_number
-    )
+    assert await fetch_seen_round(cluster.client) == cluster.round_number
     cluster.processes.restart_node("coordinator-0")
     await cluster.wait_until_healthy(NODE)
 
