@@ -128,9 +128,14 @@ def check_claims(history):
             is_separate = body["refund_inputs"]["has_separate_claims"]
             is_separate |= update["deferral_reason"] == "disputed"
             claims[update["commit"]["key"]][number] = update | {"is_separate": is_separate}
-        for transfer in (item for item in body["transfers"] if item["reason"] == "audit_failed"):
-            amount = sum(i["deferred_reward"] for i in claims.pop(transfer["key"], {}).values())
-            check("vesting", transfer["dropped"] == amount, "a failure drops all claims", transfer)
+        failed_keys = {item["target"][1][0] for item in body["audits"] if not item["is_passed"]}
+        dropped_amounts, expected = Counter(), Counter()
+        for transfer in body["transfers"]:
+            dropped_amounts[transfer["key"]] += transfer["dropped"]
+        for key in failed_keys:
+            expected[key] = sum(item["deferred_reward"] for item in claims.pop(key, {}).values())
+        description = "exactly the failed audits drop their keys' claims"
+        check("vesting", dropped_amounts == expected, description, number, dropped_amounts)
         released_total = sum(transfer["released"] for transfer in body["transfers"])
         deferred_total = sum(update["deferred_reward"] for update in body["updates"])
         is_summed = (header["released_amount"], header["deferred_amount"]) == (

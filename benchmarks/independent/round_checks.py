@@ -229,6 +229,17 @@ def check_held_out_overlap(history):
         disclosed_bytes += b"".join(map(encode_tokens, rows.values()))
 
 
+def count_announced_replays(body):
+    """Return a validator's share of the replays that start at the cutoff, before any commit."""
+    opening, slot_count = body["opening"], len(body["updates"]) + len(body["idle_slots"])
+    validator_count, parameters = len(opening["validators"]), opening["parameters"]
+    sample_count, auditor_count = plan_sample(opening)
+    vote_size = count_vote_auditors(opening)
+    budget = ANNOUNCED_BUDGET_SHARE * parameters["replays_per_validator"] * validator_count
+    count = max(min(slot_count * vote_size, budget), min(slot_count, sample_count) * auditor_count)
+    return math.ceil(count / validator_count)
+
+
 def count_possible_replays(body):
     """Return the most replays that the rules can ask of one validator in the round."""
     opening, slot_count = body["opening"], len(body["updates"]) + len(body["idle_slots"])
@@ -245,16 +256,17 @@ def count_extra_replay_tokens(history, shard_sizes):
 
 
 def compute_token_limit(history, body, key):
-    """Return a limit from the rules alone. The validator's own counters can only lower it."""
+    """Return the limit for the validator's signed and logged replays, at most the rules' limit."""
     opening, spec = body["opening"], history.genesis["model"]
     batch_token_count = spec["sequence_length"] * spec["batch_sequence_count"]
     shard_size = opening["procedure"]["shard_sequence_count"]
     extra_count = count_extra_replay_tokens(history, [shard_size] * count_possible_replays(body))
-    signed_sizes = [
-        audit["shard"][2]
+    signed_audits = [
+        audit
         for audit in body["evidence"]["audits"]
         if any(report["key"] == key for report in audit["reports"])
     ]
+    sizes = [audit["shard"][2] for audit in signed_audits]
     included_count = INCLUDED_REPLAY_COUNT * PASSES_PER_REPLAYED_TOKEN * shard_size
     used_counts = [  # no record has the replay of a key that never revealed
         usage["replay_evaluation_count"] * batch_token_count
@@ -262,10 +274,11 @@ def compute_token_limit(history, body, key):
         for usage in history.events["usage"]
         if (usage["key"], usage["round_number"]) == (key, opening["round_number"])
     ]
-    if used_counts:
-        used_count = max(count_extra_replay_tokens(history, signed_sizes), *used_counts)
-        extra_count = min(extra_count, used_count)
-    return MAX_EVALUATION_COUNT * batch_token_count + extra_count
+    if not used_counts:  # its share of the announced replays replaces the missing row
+        own_count = sum(item["round_number"] == opening["round_number"] for item in signed_audits)
+        sizes += [shard_size] * (count_announced_replays(body) - own_count)
+    used_count = max([count_extra_replay_tokens(history, sizes), *used_counts])
+    return MAX_EVALUATION_COUNT * batch_token_count + min(extra_count, used_count)
 
 
 def check_validators(history):

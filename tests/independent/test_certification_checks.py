@@ -161,6 +161,29 @@ def test_withheld_refunds_are_reported(tmp_path, sybil_work):
     assert history.violations
 
 
+def test_claim_that_is_dropped_without_a_failed_audit_is_reported(tmp_path):
+    study = run_mixed_round(DIVERGED_COPY)
+    study.run_remaining_audits()
+    history = build_history(tmp_path, study)
+    transfers = (item for x in history.records.values() for item in x["body"]["transfers"])
+    next(item for item in transfers if item["released"])["dropped"] = 1
+    ledger_checks.check_claims(history)
+    assert history.violations
+
+
+@pytest.mark.parametrize("percent", [25, 1])
+def test_limit_on_suspect_claims_without_a_flood_is_reported(tmp_path, percent):
+    study = run_mixed_round(DIVERGED_COPY)
+    study.run_remaining_audits()
+    pay_checks.check_suspect_limits(history := build_history(tmp_path, study))
+    openings = [record["body"]["opening"] for record in history.records.values()]
+    assert {item["max_suspect_percent"] for item in openings} == {100, 25}
+    assert not history.violations
+    openings[1 if percent == 25 else -1]["max_suspect_percent"] = percent
+    pay_checks.check_suspect_limits(history)
+    assert history.violations
+
+
 def test_earlier_mean_must_consist_of_the_updates():
     values = list(np.random.default_rng(0).integers(-3000, 3000, (5, 2000)))
     mean = np.rint(np.average(values, axis=0, weights=[5, 0, 1, 2, 9]))
@@ -197,6 +220,7 @@ def test_random_rounds_have_the_weights_and_amounts_that_the_check_derives(tmp_p
         study.run_round(dict.fromkeys(references, reference_work) | works)
     history = build_history(tmp_path, study)
     certification_checks.check_weights(history)
+    pay_checks.check_suspect_limits(history)
     pay_checks.check_credits(history)
     assert dict(history.violations) == {}
     counts = Counter(item["weight"] > 0 for item in history.results.values() if item["credit"])

@@ -237,11 +237,13 @@ def serve_wrong_early_mean(history):
 
 
 def excuse_evaluations_by_usage(history):
-    """A validator's own count of replays must not raise its limit."""
-    body, usages = history.records[1]["body"], history.events.pop("usage")
+    """A validator's own count of replays must not raise its limit beyond that of the rules."""
+    body, spec = history.records[1]["body"], history.genesis["model"]
+    sizes = [body["opening"]["procedure"]["shard_sequence_count"]]
+    sizes *= round_checks.count_possible_replays(body)
+    limit = 64 * spec["sequence_length"] * spec["batch_sequence_count"]
     for result in body["validators"]:
-        result["token_count"] = round_checks.compute_token_limit(history, body, result["key"]) + 1
-    history.events["usage"] = usages
+        result["token_count"] = limit + round_checks.count_extra_replay_tokens(history, sizes) + 1
     for usage in history.events["usage"]:
         usage["replay_evaluation_count"] = 10**6
 

@@ -201,7 +201,11 @@ async def test_directory_exposes_a_former_storage_node(tmp_path):
             await restore_pool(cluster.pool.path, RestoreOptions(is_archive_current=True))
 
 
-@pytest.mark.xfail(strict=True, reason="a device's snapshot looks like a node that was stopped")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.fail.Exception,
+    reason="a device's snapshot looks like a node that was stopped",
+)
 async def test_snapshot_does_not_vouch_without_a_later_command(cluster, tmp_path):
     await set_address(cluster, "compromised", 1)
     await take_snapshot(cluster, tmp_path / "snapshot")

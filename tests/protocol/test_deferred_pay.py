@@ -131,6 +131,12 @@ def test_claims_of_sybils_cost_no_pay_and_take_only_their_share_of_the_audits():
     assert +study.vested_amounts == pytest.approx(sum_earned(control.records), abs=20)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flood-delays-honest-pay")
+def test_claims_of_sybils_dilute_no_pay_before_their_audits():
+    control, study = (run_beside_sybils(count, 6) for count in (0, 60))
+    assert all(sum_earned(study.records)[key] == sum_earned(control.records)[key] for key in KEYS)
+
+
 def test_claim_of_a_vetted_key_does_not_expire():
     study = run_rounds([], slot_retention_rounds=1)
     study.pool.vet_workers(KEYS)

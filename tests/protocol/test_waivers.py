@@ -30,6 +30,7 @@ AMOUNTS = {1: 4000, 2: 4000, 3: 100, 4: 600, 5: 300}
 @pytest.mark.parametrize("is_held", [False, True])
 def test_later_rounds_stay_pending_and_are_audited_in_proportion(is_held):
     counts, rng, divisor = Counter(), random.Random(0), 2 if is_held else 1
+    vested_counts = Counter()
     for trial in range(2000):
         ledger = VestingLedger()
         for number in rng.sample(list(AMOUNTS), len(AMOUNTS)):  # refunds arrive in any order
@@ -39,11 +40,14 @@ def test_later_rounds_stay_pending_and_are_audited_in_proportion(is_held):
             run_audit(ledger, 6)
         if start_audit(ledger).target.round_number <= 2:
             amount = sum(transfer.vested for transfer in ledger.waive_audits(2))
-            assert 0 <= amount <= 8000 // divisor
+            vested_counts[amount * divisor] += 1
             counts[start_audit(ledger).target.round_number] += 1
             assert run_audit(ledger, 7, is_passed=False) == (6, 0, 9000 // divisor - amount)
     shares = {number: count / counts.total() for number, count in counts.items()}
     assert shares == pytest.approx({3: 0.1, 4: 0.6, 5: 0.3}, abs=0.04)
+    # Round 2 ends a part with a probability of 4000 / 5000. Otherwise, round 1 does with 4 / 9.
+    shares = {amount: count / counts.total() for amount, count in vested_counts.items()}
+    assert shares == pytest.approx({8000: 0.8, 4000: 0.2 * 4 / 9, 0: 0.2 * 5 / 9}, abs=0.04)
 
 
 def create_pool_with_pending_pay():

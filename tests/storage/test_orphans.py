@@ -79,3 +79,22 @@ async def test_reveals_overtake_one_whose_copies_are_stuck(tmp_path):
             fault.unlink()
         await upload
         await cluster.wait_for_status(lambda status: status.reveal_count == 3)
+
+
+async def test_lagging_node_logs_an_abandoned_reveal_after_the_deadline(tmp_path):
+    async with run_cluster(tmp_path, 3, 10_000, start_storage=start_faulty_storage) as cluster:
+        (item,) = await cluster.open_reveal_window(
+            reveal_window_ms=8000, drain_timeout_ms=600_000, storage_timeout_ms=600_000
+        )
+        faults = [
+            inject_fault(cluster, name, "block-fsync", item.blob.digest)
+            for name in cluster.names[1:]
+        ]
+        _, writer = await cluster.send_prefix(item, len(item.data))
+        await wait_until(lambda: len(cluster.list_holders(item.blob)) == 3)
+        writer.close()
+        await cluster.wait_for_deadline(100)
+        assert (await cluster.coordinator.get_status()).reveal_count == 0
+        for fault in faults:
+            fault.unlink()
+        assert (await cluster.finish_round()).reveal_count == 1
