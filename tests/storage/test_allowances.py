@@ -3,7 +3,6 @@
 import pytest
 
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.rounds.delayed_reveals import compute_allowance_limit_ms
 from hearthline.storage.allowances import UploadAllowances, UploadStart, UploadTick
 
 DEADLINE_MS, KEY, PARAMETERS = 60_000, (1, "worker"), Parameters()
@@ -31,10 +30,11 @@ class Node:
             self.allowances.record_bytes(other_bytes_per_s // 10)
             self.allowances.process_tick(UploadTick(**faults), self.now_ms, DEADLINE_MS, PARAMETERS)
 
-    def find_expiry_ms(self, *rates, **faults):
+    def find_expiry_ms(self, *rates, may_be_late=False, **faults):
         """Return for how long past the deadline the upload holds the seal."""
         self.run_until(DEADLINE_MS + 100, *rates, **faults)
         while self.allowances.list_pending_uploads():
+            assert may_be_late or self.allowances.get_stamp_ms(KEY, self.now_ms) == DEADLINE_MS
             self.run_until(self.now_ms + 100, *rates, **faults)
         assert self.allowances.get_stamp_ms(KEY, self.now_ms) == self.now_ms
         return self.now_ms - 100 - DEADLINE_MS
@@ -64,7 +64,7 @@ def test_grace_covers_an_upload_only_while_it_advances():
 
 
 def test_upload_that_keeps_pace_with_a_congested_link_has_a_bounded_allowance():
-    assert Node(SEND_BY_MS).find_expiry_ms(20_000, **LINK) == compute_allowance_limit_ms(PARAMETERS)
+    assert Node(SEND_BY_MS).find_expiry_ms(20_000, **LINK) == 10 * PARAMETERS.reveal_window_ms
 
 
 def test_trickle_on_a_congested_link_does_not_hold_the_seal():
@@ -75,7 +75,7 @@ def test_trickle_on_a_congested_link_does_not_hold_the_seal():
 def test_withheld_byte_holds_the_seal_for_at_most_one_backoff(lead_ms, max_expiry_ms):
     """It has credit for 3 s, then a timeout of 13 s, and never more than the link's delay."""
     (node := Node(DEADLINE_MS - lead_ms)).run_until(DEADLINE_MS, 100_000, **LINK)
-    assert node.find_expiry_ms(**LINK) <= max_expiry_ms
+    assert node.find_expiry_ms(may_be_late=True, **LINK) <= max_expiry_ms
 
 
 @pytest.mark.parametrize("stall_ms", [5000, 12_000], ids=["retransmission", "resumption"])
@@ -88,7 +88,9 @@ def test_upload_keeps_its_allowance_through_a_retransmission_backoff_at_the_reco
 
 def test_repeated_bytes_of_an_upload_earn_no_allowance():
     """Its first pass takes 10 s, and ends with credit for at most `storage_timeout_ms`."""
-    expiry_ms = Node(SEND_BY_MS).find_expiry_ms(20_000, restart_size=200_000, **LINK)
+    expiry_ms = Node(SEND_BY_MS).find_expiry_ms(
+        20_000, may_be_late=True, restart_size=200_000, **LINK
+    )
     assert 10_000 <= expiry_ms <= 13_000
 
 
