@@ -44,3 +44,6 @@ That `bench` found no violation, but its reveals overloaded the three cores: the
 294 and 26 of them as sent in time. In the eight traces that were read, the starved generator passed the last byte to its socket after the deadline.
 
 A wrong guess: that the 3 s limit of a connection attempt causes this. With 15 s, a node accepted 14,700 connections, and the window closed 128 s late.
+
+It is still open in version 6. `benchmarks.commit_overload` repeats the second row: on a busy machine, the commits closed 78 s late after 27,614 new connections, with 1,817 of 2,000.
+Whether the other clients had reserved and sent in time was not traced. No deterministic test shows it yet.
