@@ -68,6 +68,19 @@ async def test_silent_home_is_left_before_the_next_cutoff(stack, window_ms, meth
     assert 1000 * silence_s <= max(2500, compute_cutoff_ms(home.opening.parameters) / 2)
 
 
+@pytest.mark.parametrize("offset_ms", [-100, 500])
+async def test_two_silent_nodes_delay_a_reveal_by_less_than_its_margin(stack, offset_ms):
+    nodes = [StorageNode(name, f"http://{name}.invalid") for name in "abcde"]
+    home = await open_scripted_round(stack, nodes, reveal_window_ms=30_000, failover_ms=5000)
+    now_ms = home.latest_status.commit_deadline_ms + offset_ms
+    home.get_pool_time_ms = lambda: now_ms
+    response = msgspec.json.encode(build_response(home, phase=Phase.REVEAL))
+    home._fetch_body = AsyncMock(side_effect=[TimeoutError, TimeoutError, response])
+    await home.wait_for_commit_close(1)
+    first, second, _ = (call.args for call in home._fetch_body.call_args_list)
+    assert offset_ms / 1000 + first[3] + first[4] + second[4] <= 4.5  # the wait and two timeouts
+
+
 async def test_committed_worker_keeps_polling_storage_while_no_coordinator_answers(stack):
     home = await open_scripted_round(stack, NODES[:1])
     response = msgspec.json.encode(build_response(home, phase=Phase.REVEAL))

@@ -50,6 +50,7 @@ _QUEUE_DELAY_SHARE = 0.25
 _OVERTIME_SHARE = 0.5  # of a round's delay, which a home that fails late can add for its workers
 _WAIT_PER_DELAY = 4  # a home that answers late gets fewer polls
 _EARLY_POLL_SCALE = 0.25  # of `PUBLICATION_WAIT_MS`
+_CLOSE_POLL_SCALE = 0.5  # likewise, from the commit deadline until the commits close
 _MIN_WAIT_MS = 1000  # of a poll that the cutoff limits
 _MAX_STATUS_AGE_S = 10.0  # for an upload that starts after send-by
 
@@ -116,10 +117,13 @@ class HomeClient(HomeTransport):
             status = self.latest_status or status
             query = f"after_version={status.version}"
             scale = compute_timeout_scale((status.reveal_deadline_ms - status.send_by_ms) / 1000)
+            # The poll and two silent nodes fit into the margin after send-by.
+            is_early = self.get_pool_time_ms() < status.commit_deadline_ms
+            wait_ms = self._choose_wait_ms(
+                scale * (_EARLY_POLL_SCALE if is_early else _CLOSE_POLL_SCALE)
+            )
             try:
-                await self._fetch_publication(
-                    query, self._choose_wait_ms(scale), 0, is_closed, scale
-                )
+                await self._fetch_publication(query, wait_ms, 0, is_closed, scale)
             except RefusedError:
                 if not is_closed():
                     await asyncio.gather(self._refresh_nodes(), asyncio.sleep(MAX_RETRY_DELAY_S))

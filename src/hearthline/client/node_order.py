@@ -124,8 +124,8 @@ class NodeAttempts:
         return min(candidates or nodes, key=self._count_attempts)
 
     def count_timeouts(self, node: StorageNode) -> int:
-        """Return how many attempts at the site of `node` have timed out."""
-        return self._timeout_counts[self._get_group(node)]
+        """Return the timeouts at the site of `node`. A single one says nothing about a site."""
+        return self._timeout_counts[self._get_group(node)] if self.failure_count > 1 else 0
 
     def record_failure(self, node: StorageNode, has_timed_out: bool) -> bool:
         """Record a failed attempt at `node`, and return whether that ends a cycle."""
