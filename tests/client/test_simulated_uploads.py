@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from devtools.simulation.deadlines import LOG, Fault, WindowSimulation, list_node_names
 from devtools.simulation.storage_nodes import UPDATE_SIZE
@@ -13,6 +14,12 @@ DEADLINE_MS = COMMIT_WINDOW_MS + REVEAL_WINDOW_MS
 PARAMETERS = fit_parameters(4, commit_window_ms=COMMIT_WINDOW_MS, reveal_window_ms=REVEAL_WINDOW_MS)
 NAMES = list_node_names(3)
 WORKER_COUNT = 12
+
+
+@pytest.fixture(autouse=True, params=[0, PARAMETERS.early_close_ms], ids=["full", "early-close"])
+def set_early_close(request, monkeypatch):
+    """An early close can end a window before its faults do, so each test runs with both."""
+    monkeypatch.setitem(globals(), "PARAMETERS", replace(PARAMETERS, early_close_ms=request.param))
 
 
 def run_uploads(faults, upload_ms, margin_ms, seed=1, max_shares=None):

@@ -3,6 +3,7 @@
 import random
 
 import pytest
+from msgspec.structs import replace
 
 from devtools.simulation.deadlines import (
     LOG,
@@ -25,6 +26,12 @@ LEADS_MS += [(9000, -1000), (9000, -200), (-1000, 9000)]
 NAMES = list_node_names(9)
 
 
+@pytest.fixture(autouse=True, params=[0, PARAMETERS.early_close_ms], ids=["full", "early-close"])
+def set_early_close(request, monkeypatch):
+    """An early close can end a window before its faults do, so each test runs with both."""
+    monkeypatch.setitem(globals(), "PARAMETERS", replace(PARAMETERS, early_close_ms=request.param))
+
+
 class SimulationWithClient(WindowSimulation):
     """A client reaches the first node in any cut."""
 
@@ -34,8 +41,9 @@ class SimulationWithClient(WindowSimulation):
         super()._run_node(node)
 
 
-def run_round(faults, node_count=9, seed=0, parameters=PARAMETERS):
+def run_round(faults, node_count=9, seed=0, parameters=None):
     """Return the result, in which every message that was sent by send-by is acknowledged."""
+    parameters = parameters or PARAMETERS
     result = WindowSimulation(parameters, node_count, faults, LEADS_MS, seed).run_until_seal()
     for key, commit in result.commits.items():
         if commit.lead_ms >= FAILOVER_MS:
