@@ -1,0 +1,25 @@
+# Open bugs that stall rounds or payouts
+
+- **Found by:** testers who did not write the code, on running pools of release 0.5.0. The last four come from simulations and reading.
+- **Tests:** Each is a strict expected failure in `tests/DIRECTORY/test_open_stall_bugs.py`, with the bug's name as its reason.
+  Causes are relative to `src/hearthline/`.
+
+| Name | Trigger and effect | Cause | Directory, and what the test shows |
+|---|---|---|---|
+| `ledger-readers-block-settle` | With 20,000 unsettled keys, `GET /v1/settlements` takes 0.25 s and needs no key. `settle` and the archive's checkpoints wait for all queued reads. | All share the unbounded queue of `_bulk_reader` in `coordinator/database.py`. | `coordinator`: neither proceeds during one blocked read. |
+| `settle-download-times-out` | A settlement's download takes over 30 s; 67,887 payments had 88 MB. The ledger counts it as paid, no CSV file exists, and each later `settle` fails alike. | `send_request` in `client/coordinator_transport.py` limits the whole request instead of its silence. | `coordinator`: a steady download of 2 s fails with a timeout of 1 s. |
+| `pattern-change-blocks-settle` | `payout_address_pattern` refuses about 70,000 unpaid addresses. Each `settle` fails with `too_large`, so nobody is paid. | `_add_refused_addresses` in `coordinator/submissions.py` puts all their digests into one entry, whose limit is 1 MiB. | `coordinator`: 72,000 such rows block a valid address. |
+| `outage-disables-garbage-collection` | The quorum is lost while a round ends. The remaining coordinator grows by 850 MB an hour. | `coordinator/critical_path.py` pauses the collector by the state machine's time, which then stands still. | `coordinator`: it is still off after 600 s of a mock clock. |
+| `removed-coordinator-stays-voter` | Two of five coordinators are down, and one is replaced. One restart then halts the pool, which does not resume when that coordinator returns. | `remove_unlisted_members` in `coordinator/replication/membership.py` waits for every listed coordinator, so the quorum is four of six. | `replication`: with four serving, the member stays. |
+| `leader-mtu-black-hole-stalls-log` | Large packets from and to the leader are dropped. Heartbeats pass, so it stays leader, and no coordinator answers. One run of three suggested a second cause. | A probe of `coordinator/replication/uplink.py` stalls in its TLS handshake, without unacknowledged data, which counts as no lag. | `replication`: probes without a handshake answer do not lag. |
+| `site-behind-its-coordinator-hangs-round` | A site with workers loses all links except those between coordinators. The round stays in `score` until the cut ends. | Its reveals have all copies in that site, and `coordinator/relay_api.py` relays over one hop only. | `storage`: a coordinator cannot relay to a node that its peer reaches. |
+| `site-mtu-black-hole-hangs-round` | The link of a site with workers drops large packets. The round stays in `score`. | `storage/replication.py` accepts three copies in that site. The small probes of `client/routes.py` see no cut. | `storage`: such a reveal is acknowledged. Proxies drop the large chunks. |
+| `descriptor-limit-counts-as-disk-fault` | 600 uploads reach a storage node with a hard limit of 1,024 descriptors. It reports a disk fault and corrupt files, and the deadline moves by 34-71 s. | Connections may take 90% of the limit, and each upload opens a file. `storage/disk.py` and `storage/blob_files.py` take `EMFILE` for damage. | `storage`: both, with an injected `EMFILE`. |
+| `q6-backups-come-late` | Five of 15 validators are cut off, and the others report 4 s after the seal. A leaf gets its backups 7.8 s later. | Without three quarters of the reports, `protocol/committees/grace.py` waits twice the majority's time. `scheduler/hedging.py` refills its budget once per that time. | `protocol`: eight seeds give 4.3-15.1 s, against under 0.1 s without a cut. |
+| `one-key-sustains-fallback` | An attacker gives up one vetted key every 20 rounds. 88-90% of simulated rounds fall back, and merge about 80 updates. | One false sample starts `fallback_rounds` (`protocol/rounds/fallback.py`), and a new key is vetted by one audit. See [certification](../certification.md). | `protocol`: ten rounds in a row fall back. |
+| `flood-expires-newcomer-claims` | A flood of free keys fills the ledger or `total_budget`. An honest newcomer whose updates all fail a test loses its deferred pay. | [Before an audit, its claim looks like the flood's](newcomer-claims-expire.md), and those share 1 audit in 65. | `protocol`: all five honest claims expire. |
+| `audit-backlog-refuses-newcomers` | Keys leave faster than they are audited. Their pay waits ever longer, and at 50,000 accounts the pool refuses newcomers. | [Each key needs an audit](k31-departed-keys-close-slots.md), and `protocol/ledger/backlog.py` bounds the state. | `protocol`: 19 of 90 newcomers get a slot. |
+| `screening-skips-small-segments` | Poison affects only a segment with under a third of the sequences. Screening misses it. | `sort_round_batches` in `protocol/batch_usage.py` [takes the slice from a large segment](small-segments-zero-honest-updates.md). | `protocol`: a segment with a fifth supplies none of 30 slices. |
+
+In 0.5.0, 1,000 readers of the ledger also kept the next round from opening, for over 71 s. Since [the log is archived](../log-archive.md), an opening does not
+wait for a round's object: under that load, 32 rounds each opened within 0.4 s. `test_rounds_open_during_a_public_read_of_the_ledger` passes.
