@@ -3,6 +3,8 @@
 import pytest
 
 from devtools.simulation import world
+from devtools.simulation.pool import SimulatedPool
+from hearthline.operations.init import fit_quorum_size
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.ledger.periods import Award
@@ -20,7 +22,7 @@ from tests.support.committees import (
     run_round,
     run_until,
 )
-from tests.support.simulation import create_pool, create_vetted_pool
+from tests.support.simulation import build_parameters, create_pool, create_vetted_pool
 
 
 def measure_quorum_delay_ms(seed, offline_count):
@@ -89,3 +91,13 @@ def test_screening_samples_a_segment_with_a_fifth_of_the_sequences():
     add_segment(pool, training_sequence_count=pool.genesis.data.training_sequence_count // 4)
     batches = [run_round(pool, 2).body.score_batches[0] for _ in range(30)]  # supplies the slice
     assert {segment_index for segment_index, _ in batches} == {0, 1}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="small-pool-keeps-low-quorum")
+def test_quorum_follows_a_pool_that_grows_from_two_to_seven_validators():
+    pool, quorum_sizes = SimulatedPool(7, fit_quorum_size(build_parameters(), 2, print)), []
+    state, stakes = pool.machine.pool, dict(pool.machine.pool.stakes)
+    for count in (2, 7):
+        state.stakes = {key: stakes[key] for key in pool.validator_keys[:count]}
+        quorum_sizes.append(run_round(pool, 3).body.opening.parameters.quorum_size)
+    assert quorum_sizes == [2, 4]
