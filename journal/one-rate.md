@@ -68,6 +68,7 @@ Unvetted keys' failed tests are *suspect*. They get at most the opening's `max_s
 That is 100, until a suspect award of a diluted round fails or expires. It is then 25 until those rounds' suspect claims have ended, or 1 while the suspect awards of such rounds total four `round_reward`.
 
 Once 98% of a period's other shortfall is audited, its forfeits and failed claims are refunded, less the share that the remaining suspect awards could get. That follows when their claims have ended.
+A forfeit counts for a period only up to the key's awards in it that [have not vested](bugs/refund-from-undiluted-round.md).
 Amounts of at most 2% of the period's awards return to the budget.
 
 While all pending and deferred pay fits into ten rounds of audits, each claim gets its own. An unvetted key's full shard that earns nothing gets a claim of 0, unless the key awaits another audit.

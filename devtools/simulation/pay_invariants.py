@@ -3,10 +3,12 @@
 `invariants` checks that the ledger's totals change only by the items of a record.
 """
 
+from collections import Counter
 from typing import NamedTuple, Self
 
 from hearthline.protocol import entries
 from hearthline.protocol.ledger import unaudited_claims
+from hearthline.protocol.ledger.pending import get_key
 from hearthline.protocol.ledger.suspects import FLOOD_THRESHOLD
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import RoundBody, RoundRecord
@@ -48,10 +50,28 @@ def check_round_pay(before: PayState, pool: PoolState, record: RoundRecord) -> N
     if before.is_comparable:  # so releases and refunds cost only what their rounds had awarded
         change = PayState.from_pool(pool).committed_amount - before.committed_amount
         assert change <= cost, f"the round commits {change}, but its rewards are {cost}"
+    if before.is_comparable and 0 < before.total_budget != parameters.total_budget:
+        max_amount = max(before.total_budget, before.committed_amount)
+        is_covered = before.committed_amount + cost <= max_amount
+        assert is_covered, "the round exceeds a total_budget that was set during it"
     if (remaining_budget := body.opening.remaining_budget) is not None:
         assert cost <= remaining_budget, f"the round costs {cost}, more than total_budget leaves"
     _check_rates(body, cost)
     _check_losses(before, pool, body)
+    if not pool.lost_rounds:
+        _check_forfeitable_amounts(pool)
+
+
+def _check_forfeitable_amounts(pool: PoolState) -> None:
+    """A period can refund only pay that has not vested, so never another round's forfeits."""
+    vesting = pool.vesting
+    amounts = Counter(vesting.sum_amounts_by_key()) + Counter(vesting.waived_amounts)
+    for claim_id, account in vesting.claims.items():
+        amounts[get_key(claim_id)] += account.amount
+    for period in (item for item in vesting.refunds.periods if item.first_round):  # not upgraded
+        for key, claim in period.iterate_claims():
+            amounts[key] -= claim.amount - claim.vested_amount
+            assert amounts[key] >= 0, f"the periods count vested pay of {key} as forfeitable"
 
 
 def _check_rates(body: RoundBody, cost: int) -> None:

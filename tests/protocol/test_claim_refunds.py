@@ -182,6 +182,7 @@ def raise_refunds(transfers):
         (None, "refund_inputs.claim_amount", lambda x: x + 1, "claim_amount"),
         (None, "refund_inputs.has_separate_claims", lambda _: False, "share audits"),
         (None, "refund_inputs.waived_claims", lambda _: ((KEYS[0], 1, 1),), "no waived claim"),
+        (None, "refund_inputs.prepaid_amounts", lambda _: {KEYS[0]: -1}, "negative"),
         (None, "opening.max_suspect_percent", lambda _: 99, "max_suspect_percent"),
         ("expired_keys", "refund_inputs.claim_period_indexes", lambda _: (7,), "repriced periods"),
         ("expired_keys", "refund_inputs.expired_amounts", lambda x: (*x[1:], 1), "can expire"),

@@ -132,7 +132,11 @@ def test_signatures_that_are_checked_on_threads_keep_their_order():
     [
         lambda machine: entries.AbandonRound(3, "test"),
         lambda machine: entries.SetParameters(
-            replace(machine.parameters, total_budget=machine.pool.progress.committed_amount)
+            replace(
+                machine.parameters,
+                total_budget=machine.pool.progress.committed_amount
+                + machine.parameters.round_reward,
+            )
         ),
         lambda machine: entries.RecordSettlement(1, 2, is_paid=True),
         lambda machine: entries.SetPaused(True),

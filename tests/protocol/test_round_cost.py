@@ -3,9 +3,10 @@
 import pytest
 from msgspec.structs import replace
 
-from devtools.pay_study import HONEST_WORK
+from devtools.pay_study import FALSE_WORK, HONEST_WORK
 from devtools.simulation import world
 from hearthline.protocol import entries
+from hearthline.protocol.ledger import backlog
 from hearthline.protocol.ledger.refunds import MIN_SUSPECT_PERCENT
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.protocol.test_deferred_pay import (
@@ -38,6 +39,32 @@ def test_deferred_updates_share_the_round_with_pending_ones(tier):
     check_money(study)
 
 
+@pytest.mark.parametrize("backlog_round_count", [0, 100], ids=["shared", "separate"])
+def test_forfeit_from_an_undiluted_round_is_not_refunded(monkeypatch, backlog_round_count):
+    monkeypatch.setattr(backlog, "MAX_AUDIT_BACKLOG_ROUNDS", backlog_round_count)
+    study = run_rounds([], round_reward=ROUND_REWARD, full_reward_worker_count=15)
+    study.pool.vet_workers(KEYS)
+    diluted = study.run_round(dict.fromkeys(KEYS, HONEST_WORK))
+    while len(+study.vested_amounts) < 5:
+        study.run_round({})
+    study.run_round(dict.fromkeys(list(+study.vested_amounts)[:5], FALSE_WORK))
+    study.run_remaining_audits()
+    assert sum(record.header.forfeited_amount for record in study.records) > ROUND_REWARD // 10
+    assert study.sum_vested(KEYS) == diluted.header.worker_reward
+    check_money(study)
+
+
+def test_vested_pay_of_an_earlier_round_lowers_no_refund():
+    study = run_rounds([], round_reward=ROUND_REWARD, full_reward_worker_count=10)
+    study.pool.vet_workers(KEYS[:20])
+    study.run_round(dict.fromkeys(KEYS[:10], HONEST_WORK))
+    study.run_round(dict.fromkeys(KEYS[:10], FALSE_WORK) | dict.fromkeys(KEYS[10:20], HONEST_WORK))
+    study.run_remaining_audits()
+    assert study.sum_vested(KEYS[:10])
+    assert study.sum_vested(KEYS[10:20]) == pytest.approx(0.9 * ROUND_REWARD, abs=20)
+    check_money(study)
+
+
 def run_until_stopped(**overrides):
     options = {"round_reward": ROUND_REWARD, "full_reward_worker_count": 4} | overrides
     study = run_rounds([], **options)
@@ -62,6 +89,19 @@ def test_round_beyond_total_budget_lowers_both_parts_by_one_factor():
     (header,) = run_until_stopped(total_budget=budget, validator_percent=50)
     assert header.worker_reward == pytest.approx(full.worker_reward / 4, abs=20)
     assert header.validator_reward == pytest.approx(full.validator_reward / 4, abs=20)
+
+
+def test_total_budget_without_room_for_the_open_round_is_refused():
+    study = run_rounds([HONEST_WORK], round_reward=ROUND_REWARD, full_reward_worker_count=4)
+    machine = study.pool.machine
+    budget = machine.pool.progress.committed_amount + ROUND_REWARD
+    study.pool.start_round(KEYS)
+    changes = [replace(machine.parameters, total_budget=x) for x in (budget - 1, budget)]
+    batch = entries.Batch(machine.time_ms, list(map(entries.SetParameters, changes)), 0)
+    refusal, outcome = machine.apply_batch(batch).outcomes
+    assert f"set at least {budget}" in refusal.message and outcome is None
+    assert study.pool.run_until_final().header.worker_reward
+    assert machine.pool.progress.committed_amount <= budget
 
 
 def test_total_budget_stops_a_pool_that_pays_only_validators():

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter, defaultdict
-from collections.abc import Callable, Iterator, Set
+from collections.abc import Callable, Generator, Iterator, Set
 
 from hearthline.compat import v5
 from hearthline.operations.tranche_checks import RecordedAward
@@ -38,14 +38,26 @@ class ClaimHistory:
         self._shared: defaultdict[PublicKey, list[RecordedAward]] = defaultdict(list)
         self._separate: defaultdict[PublicKey, dict[int, int]] = defaultdict(dict)  # by round
         self._refuted_ids: set[tuple[PublicKey, int]] = set()  # of `_separate`
+        self._credible_ids: set[tuple[PublicKey, int]] = set()  # of `_separate`: failed no test
+        self._credible_rounds: dict[PublicKey, int] = {}  # the last such round of a shared claim
         self._waived_amounts: Counter[PublicKey] = Counter()
         self._unpaid_rounds: dict[PublicKey, set[int]] = {}  # one of which may have a claim of 0
         self._uncertain_rounds: dict[PublicKey, int] = {}  # the last whose claims may be gone
         self._restored_keys: set[PublicKey] = set()  # whose claims lost rounds may have paid
         self._false_claim_count = 0
+        self._max_waived_round = 0
+
+    @property
+    def has_waived_amounts(self) -> bool:
+        """Whether a waived claim awaits its key's first passed audit."""
+        return bool(self._waived_amounts)
 
     def start_round(self, *, follows_restore: bool) -> None:
         """Note whose claims a restore may have lowered, until each of those keys has none."""
+        self._credible_ids = {item for item in self._credible_ids if self.has_separate_claim(*item)}
+        self._credible_rounds = {
+            key: number for key, number in self._credible_rounds.items() if self._shared.get(key)
+        }
         if follows_restore or self._restored_keys:
             keys = {*self._shared, *self._separate, *self._waived_amounts}
             keys = {key for key in keys if self._list_rounds(key) or key in self._waived_amounts}
@@ -76,10 +88,20 @@ class ClaimHistory:
         """Return whether `key` can still have a claim for its update of `audited_round`."""
         return audited_round in (*self._list_rounds(key), *self._unpaid_rounds.get(key, ()))
 
+    def has_separate_claim(self, key: PublicKey, round_number: int) -> bool:
+        """Return whether the claim of `key` for round `round_number` awaits its own audit."""
+        return round_number in self._separate.get(key, ())
+
     def must_have_claim(self, key: PublicKey, last_round: int) -> bool:
         """Return whether that is certain."""
         uncertain_round = self._uncertain_rounds.get(key, 0)
-        return any(uncertain_round < number <= last_round for number in self._list_rounds(key))
+        numbers = (x for x in self._list_rounds(key) if uncertain_round < x <= last_round)
+        # The waiver of a claim without an amount leaves no record.
+        is_restored, amounts = key in self._restored_keys, self._separate.get(key, {})
+        return any(
+            number > self._max_waived_round or not (is_restored or amounts.get(number) == 0)
+            for number in numbers
+        )
 
     def check_releases(
         self, body: RoundBody, max_amount: int | None, *, is_exact: bool
@@ -117,6 +139,7 @@ class ClaimHistory:
         """Add the round's claims, and remove those of the keys that have failed an audit."""
         opening, number = body.opening, body.opening.round_number
         is_version_5 = opening.protocol_version == v5.VERSION
+        self._max_waived_round = max(self._max_waived_round, opening.parameters.last_waived_round)
         self._false_claim_count = count_false_claims(
             self._false_claim_count, opening, body.transfers, is_proven
         )
@@ -125,10 +148,15 @@ class ClaimHistory:
             if update.replay is ReplayVerdict.REFUTED:
                 self._refuted_ids.add((key, number))
             is_disputed = update.replay and update.replay.is_contradicted
+            is_credible = not (update.deferral_reason and update.deferral_reason.is_failed_test)
             if is_disputed or (amount and body.refund_inputs.has_separate_claims):
                 self._separate[key][number] = amount
+                if is_credible:
+                    self._credible_ids.add((key, number))
             elif amount:
                 self._shared[key].append(RecordedAward(number, amount))
+                if is_credible:
+                    self._credible_rounds[key] = number
             elif not (update.reward or is_version_5) and needs_vetting_audit(opening, update):
                 self._unpaid_rounds.setdefault(key, set()).add(number)
         for transfer in body.transfers:
@@ -139,26 +167,36 @@ class ClaimHistory:
                     yield f"the failed audit of {key} drops {amount} of its deferred {expected}"
                 self._remove_claims(key)
 
-    def end_unaudited_claims(self, body: RoundBody, kept_keys: Set[PublicKey]) -> Iterator[str]:
-        """Apply the round's waived and expired claims. No claim of `kept_keys` expires."""
+    def apply_waivers(
+        self, body: RoundBody, proven_keys: Set[PublicKey], refuted_ids: Set[tuple[PublicKey, int]]
+    ) -> Iterator[str]:
+        """Apply the round's waived claims. Only an unproven key's suspect claim stays deferred."""
+        last_round, reason = body.opening.parameters.last_waived_round, TransferReason.AUDIT_WAIVED
+        releases = [item for item in body.transfers if item.reason is reason and item.released]
+        releases = yield from self._release_waived_amounts(releases, proven_keys, last_round)
+        for transfer in releases:
+            key, number = transfer.key, transfer.audited_round
+            is_payable = key in proven_keys or self._may_be_credible(key, number)
+            if not self._remove_waived_claim(transfer, last_round):
+                yield f"no waived claim of {key} releases {transfer.released}"
+            elif (key, number) in refuted_ids:
+                yield f"the waiver of {key} releases its refuted sample of round {number}"
+            elif not is_payable:
+                yield f"the waiver of {key} releases a failed test, although the key is unproven"
+        for key, number, amount in body.refund_inputs.waived_claims:
+            self._waived_amounts[key] += amount
+            is_payable = key in proven_keys or self._must_be_credible(key, number)
+            transfer = Transfer(key, 0, 0, reason, number, released=amount)
+            if not self._remove_waived_claim(transfer, last_round):
+                yield f"{key} has no waived claim of {amount}"
+            elif is_payable or (key, number) in refuted_ids:
+                yield f"the waiver of {key} withholds a claim that it must release or drop"
+
+    def expire_claims(self, body: RoundBody, kept_keys: Set[PublicKey]) -> Iterator[str]:
+        """Apply the round's expired claims. No claim of `kept_keys` expires."""
         opening, inputs = body.opening, body.refund_inputs
         last_waived_round = opening.parameters.last_waived_round
         has_flood = self.count_claims() > MAX_CLAIM_COUNT
-        for transfer in body.transfers:
-            if transfer.reason is TransferReason.AUDIT_WAIVED and transfer.released:
-                key, amount = transfer.key, transfer.released
-                if key in kept_keys and key in self._waived_amounts:
-                    is_valid = self._is_match(key, amount, self._waived_amounts[key])
-                    del self._waived_amounts[key]
-                    if is_valid:
-                        continue
-                if not self._remove_waived_claim(transfer, last_waived_round):
-                    yield f"no waived claim of {key} releases {amount}"
-        for key, number, amount in inputs.waived_claims:
-            self._waived_amounts[key] += amount
-            transfer = Transfer(key, 0, 0, TransferReason.AUDIT_WAIVED, number, released=amount)
-            if not self._remove_waived_claim(transfer, last_waived_round):
-                yield f"{key} has no waived claim of {amount}"
         last_round = compute_last_expiring_round(opening, self._false_claim_count)
         is_version_5 = opening.protocol_version == v5.VERSION
         if len(inputs.expired_amounts) != (0 if is_version_5 else len(inputs.expired_keys)):
@@ -173,6 +211,39 @@ class ClaimHistory:
                 self._remove_claims(key)
             elif not self._remove_refuted_claims(key, amount or 0, last_waived_round):
                 yield f"no claim of {key} can expire"
+
+    def _release_waived_amounts(
+        self, releases: list[Transfer], proven_keys: Set[PublicKey], last_round: int
+    ) -> Generator[str, None, list[Transfer]]:
+        """Match each proven key's waived amount with its first release, and return the others."""
+        indexes = {item.key: index for index, item in reversed(list(enumerate(releases)))}
+        matched_indexes = set()
+        for key in sorted(proven_keys & self._waived_amounts.keys()):
+            amount, index = self._waived_amounts.pop(key), indexes.get(key)
+            if self._is_match(key, 0, amount) and self.may_have_claim(key, last_round):
+                # A lost round may have paid all of `amount`, and the release may be of a claim.
+                self._uncertain_rounds[key] = max(last_round, self._uncertain_rounds.get(key, 0))
+            if index is not None and self._is_match(key, releases[index].released, amount):
+                matched_indexes.add(index)
+            elif not self._is_match(key, 0, amount):
+                yield f"{key} is proven, but the round does not release its waived {amount}"
+        return [item for index, item in enumerate(releases) if index not in matched_indexes]
+
+    def _may_be_credible(self, key: PublicKey, audited_round: int) -> bool:
+        """Return whether the claim for `audited_round` can have an update that failed no test."""
+        is_shared = not self.has_separate_claim(key, audited_round)
+        return (
+            key in self._credible_rounds
+            if is_shared
+            else (key, audited_round) in self._credible_ids
+        )
+
+    def _must_be_credible(self, key: PublicKey, audited_round: int) -> bool:
+        """Return whether that is certain."""
+        if self.has_separate_claim(key, audited_round):
+            return (key, audited_round) in self._credible_ids
+        number = self._credible_rounds.get(key, 0)
+        return number > self._uncertain_rounds.get(key, 0) and number in self._list_rounds(key)
 
     def _expire_version_5_claim(
         self, opening: RoundOpening, key: PublicKey, is_expirable: bool

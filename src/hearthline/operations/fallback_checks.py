@@ -50,6 +50,10 @@ class FallbackHistory:
         """The number of disputes that the ledger may have dropped without an audit."""
         return sum(not dispute.is_certain for dispute in self._disputes.values())
 
+    def list_refuted_ids(self) -> set[UpdateId]:
+        """Return the refuted samples whose disputes the ledger cannot have dropped."""
+        return {key for key, item in self._disputes.items() if item.is_refuted and item.is_certain}
+
     def add_round(
         self,
         record: RoundRecord,

@@ -1,7 +1,7 @@
 """Checks that each refund is the key's share of what false updates had taken from it."""
 
 from collections import Counter
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence, Set
 from dataclasses import dataclass, field
 
 from hearthline.compat import v5
@@ -14,7 +14,7 @@ from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.ledger.periods import Award
 from hearthline.protocol.ledger.refunds import RefundLedger
-from hearthline.protocol.ledger.transfers import TransferReason
+from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.records import RoundBody, RoundOpening
 from hearthline.protocol.scoring.rewards import list_pay_inputs
 from hearthline.protocol.shards import Shard
@@ -59,12 +59,15 @@ class RefundHistory:
         shortfalls: Sequence[int],
         tranches: Mapping[PublicKey, TrancheBounds],
         claims: ClaimHistory,
+        separate_passes: Set[Transfer],
         remaining_budget: int | None,
         *,
         is_budget_exact: bool,
     ) -> Iterator[str]:
         """Apply a round that was not abandoned. `tranches` and `claims` include its audits."""
         number, inputs, ledger = body.opening.round_number, body.refund_inputs, self.ledger
+        if any(amount < 0 for amount in inputs.prepaid_amounts.values()):
+            yield "prepaid_amounts has a negative amount"
         if ledger is not None and inputs.prepaid_amounts:
             ledger.prepaid_amounts = dict(inputs.prepaid_amounts)
         if isinstance(ledger, frozen.RefundLedger):
@@ -73,7 +76,7 @@ class RefundHistory:
             yield from _check_amounts(ledger, body, remaining_budget, is_exact=is_budget_exact)
             yield from _compare_refunds(body, ledger.issue_refunds(number, inputs).items())
         elif ledger is not None:
-            _add_updates(ledger, body, shortfalls)
+            _add_updates(ledger, body, shortfalls, separate_passes)
             yield from _check_periods(ledger, body, tranches, claims)
             refunds = ledger.issue_refunds(number, _SEED, inputs)
             yield from _compare_refunds(body, ((x.target.shard.worker, x.amount) for x in refunds))
@@ -100,7 +103,9 @@ class RefundHistory:
                 self.shortfalls[key] = shortfall - transfer.refunded
 
 
-def _add_updates(ledger: RefundLedger, body: RoundBody, shortfalls: Sequence[int]) -> None:
+def _add_updates(
+    ledger: RefundLedger, body: RoundBody, shortfalls: Sequence[int], separate_passes: Set[Transfer]
+) -> None:
     opening, inputs = body.opening, body.refund_inputs
     awards: tuple[list[Award], list[Award]] = ([], [])  # the second are suspect
     rows = zip(body.updates, list_pay_inputs(body.updates), shortfalls, strict=True)
@@ -113,6 +118,8 @@ def _add_updates(ledger: RefundLedger, body: RoundBody, shortfalls: Sequence[int
     for transfer in body.transfers:
         if transfer.reason is TransferReason.AUDIT_FAILED:
             ledger.forfeit_claims(transfer.key, transfer.forfeited + transfer.dropped)
+        elif transfer.reason is not TransferReason.OPEN_TRAINING:
+            ledger.vest_claims(transfer, is_separate=transfer in separate_passes)
     for key, amount in zip(inputs.expired_keys, inputs.expired_amounts, strict=False):
         ledger.forfeit_claims(key, amount)
     for key, _, _ in inputs.waived_claims:

@@ -2,7 +2,9 @@
 
 from collections.abc import Container, Iterator
 
+from hearthline.compat import v5
 from hearthline.compat.v4.transfer_checks import compare_values
+from hearthline.compat.v5.standings import prove_waived_keys
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.records import RoundBody, RoundRecord
 from hearthline.protocol.rounds.established import EstablishedWorkers
@@ -40,3 +42,5 @@ def check_standings(established: EstablishedWorkers, record: RoundRecord) -> Ite
         if standing is not Standing.REFERENCE and not was_unvetted:
             yield from compare_values(f"the standing of {key}", standing.value, expected.value)
     established.add_round(body, record.header)
+    if body.opening.protocol_version == v5.VERSION:
+        prove_waived_keys(established, body)

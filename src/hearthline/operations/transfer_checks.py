@@ -169,6 +169,7 @@ class PendingAmounts:
         problems = list(self._refunds.check_opening(body.opening, follows_restore=follows_restore))
         self._claims.start_round(follows_restore=follows_restore)
         problems += self._check_targets(body)
+        separate_passes = {item for item in body.transfers if self._is_separate_pass(item, number)}
         counts_before = (self._count_accounts(), self._claims.count_claims())
         separate_keys = select_separate_keys(body.opening, body.updates, *counts_before)
         problems += [*_check_separate_claims(body, separate_keys), *self._check_budget(record)]
@@ -191,6 +192,7 @@ class PendingAmounts:
                 recompute_rewards(body)[0].shortfalls,
                 self._tranches,
                 self._claims,
+                separate_passes,
                 self._budget.compute_unspent_budget(body.opening),
                 is_budget_exact=not self._has_lost_rounds,
             )
@@ -201,6 +203,16 @@ class PendingAmounts:
         if ledger is None and not (is_busy or self._claims.sum_amounts()):
             self._refunds.ledger = frozen_refunds.RefundLedger()  # no period outlasts the audits
         return problems
+
+    def _is_separate_pass(self, transfer: Transfer, round_number: int) -> bool:
+        """Return whether `transfer` will vest one award, which had its own audit."""
+        key, number = transfer.key, transfer.audited_round
+        if transfer.reason is not TransferReason.AUDIT_PASSED:
+            return False
+        if transfer.released:
+            return self._claims.has_separate_claim(key, number)
+        tranches = self._tranches.get(key)
+        return number == round_number or bool(tranches and number in tranches.separate_amounts)
 
     def _check_targets(self, body: RoundBody) -> Iterator[str]:
         """Check that each audit of an earlier round replays an update that awaited one."""
@@ -243,18 +255,18 @@ class PendingAmounts:
         inputs = body.refund_inputs
         yield from self._claims.add_claims(body, lambda key: key in named_keys or is_proven(key))
         has_waiver = any(item.reason is TransferReason.AUDIT_WAIVED for item in body.transfers)
+        has_waiver |= self._claims.has_waived_amounts and record.header.abandon_reason is None
         if inputs.expired_keys or inputs.expired_amounts or inputs.waived_claims or has_waiver:
-            kept_keys = self._established.list_proven_keys().union(
-                self.amounts,
+            proven_keys = self._established.list_proven_keys().union(
                 named_keys if body.opening.protocol_version > v5.VERSION else (),
-                (
-                    item.key
-                    for item in body.transfers
-                    if not (item.refunded or _is_waived_claim(item))
-                ),
-                (item.commit.key for item in body.updates if item.reward),
+                (item.key for item in body.transfers if item.reason.is_proof),
             )
-            yield from self._claims.end_unaudited_claims(body, kept_keys)
+            yield from self._claims.apply_waivers(
+                body, proven_keys, self._fallback.list_refuted_ids()
+            )
+            paid_keys = [item.commit.key for item in body.updates if item.reward]
+            paid_keys += (x.key for x in body.transfers if not (x.refunded or _is_waived_claim(x)))
+            yield from self._claims.expire_claims(body, proven_keys.union(self.amounts, paid_keys))
         yield from check_standings(self._established, record)
         for key in sorted(self._ejected_keys.intersection(body.opening.validators)):
             yield f"validator {key} is drawn, although an earlier round ejected it"

@@ -407,7 +407,9 @@ class StateMachine:
                     return Refusal(ErrorCode.UNAVAILABLE, "payout_address_pattern has just changed")
             case entries.SetParameters(is_initial=False) | entries.StartJob() if (
                 refusal := self.pool.progress.check_total_budget(
-                    self.pool.parameters, entry.parameters
+                    self.pool.parameters,
+                    entry.parameters,
+                    round_.opening.reward_budget if round_ else 0,
                 )
             ):
                 return refusal

@@ -33,13 +33,15 @@ class RefundClaim(msgspec.Struct, frozen=True, array_like=True, gc=False):
     amount: int
     shortfall: int
     sample: Sample
+    vested_amount: int = 0  # of `amount`, at most; only the rest can be forfeited to the period
 
     def add_claim(self, other: "RefundClaim", draw: int) -> "RefundClaim":
         """Return the sum of both claims. `draw` is secret."""
         shortfall = self.shortfall + other.shortfall
         is_replaced = other.shortfall and draw % shortfall < other.shortfall
         sample = other.sample if is_replaced else self.sample
-        return RefundClaim(self.amount + other.amount, shortfall, sample)
+        vested_amount = self.vested_amount + other.vested_amount
+        return RefundClaim(self.amount + other.amount, shortfall, sample, vested_amount)
 
 
 class DilutedPeriod(msgspec.Struct):
@@ -50,6 +52,7 @@ class DilutedPeriod(msgspec.Struct):
     """
 
     award_count: int  # of its first round; 0 once it has been audited and takes no further round
+    first_round: int = 0
     last_round: int = 0  # of its awards and refunds
     last_award_round: int = 0
     awarded_amount: int = 0
@@ -89,6 +92,7 @@ class DilutedPeriod(msgspec.Struct):
         for claims, later_claims in pairs:
             for (key, claim), draw in zip(later_claims.items(), draws, strict=False):
                 claims[key] = old.add_claim(claim, draw) if (old := claims.get(key)) else claim
+        self.first_round = min(self.first_round, later.first_round)
         self.last_round = max(self.last_round, later.last_round)
         self.last_award_round = max(self.last_award_round, later.last_award_round)
         self.awarded_amount += later.awarded_amount
@@ -98,13 +102,23 @@ class DilutedPeriod(msgspec.Struct):
         self.has_failed_suspect |= later.has_failed_suspect
         self.has_new_pay |= later.has_new_pay
 
+    def vest_claims(self, key: PublicKey, amount: int) -> int:
+        """Count `amount` as vested of the claims of `key`, and return the part beyond them."""
+        for claims in (self.claims, self.suspect_claims):
+            if amount and (claim := claims.get(key)):
+                part = min(amount, claim.amount - claim.vested_amount)
+                claims[key] = replace(claim, vested_amount=claim.vested_amount + part)
+                amount -= part
+        return amount
+
     def forfeit_claims(self, key: PublicKey, amount: int) -> int:
         """End the claims of `key`, and return the part of its forfeited `amount` beyond them."""
         self.has_failed_suspect |= key in self.suspect_claims
         for claims in (self.suspect_claims, self.claims):
             if claim := claims.pop(key, None):
-                self.forfeited_amount += min(amount, claim.amount)
-                amount = max(0, amount - claim.amount)
+                part = min(amount, claim.amount - claim.vested_amount)
+                self.forfeited_amount += part
+                amount -= part
         return amount
 
     def is_audited(self, has_claim: AuditPredicate, awaits_audit: AuditPredicate) -> bool:
@@ -184,5 +198,7 @@ def _refund_claims(claims: dict[PublicKey, RefundClaim], total_amount: int) -> l
     for key, claim in claims.items():
         if amount := total_amount * claim.shortfall // total_shortfall:
             refunds.append(Award(claim.sample.build_target(key), amount))
-            claims[key] = RefundClaim(claim.amount + amount, claim.shortfall - amount, claim.sample)
+            claims[key] = replace(
+                claim, amount=claim.amount + amount, shortfall=claim.shortfall - amount
+            )
     return refunds

@@ -15,6 +15,7 @@ from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.ledger.periods import AuditPredicate, Award, DilutedPeriod
 from hearthline.protocol.ledger.tranches import DRAW_LIMIT
+from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.sampling import draw_integers
 
 PERIOD_CHANGE_PERCENT = 5  # a larger change of the number of awards starts a new period
@@ -83,7 +84,7 @@ class RefundLedger(msgspec.Struct):
         """
         if not any(award.shortfall for items in (awards, suspect_awards) for award in items):
             return
-        period = self._select_period(len(awards) or len(suspect_awards))
+        period = self._select_period(round_number, len(awards) or len(suspect_awards))
         period.last_round = period.last_award_round = round_number
         suspect_amount = sum([award.amount for award in suspect_awards])
         amount = suspect_amount + sum([award.amount for award in awards])
@@ -93,6 +94,21 @@ class RefundLedger(msgspec.Struct):
         draws = _iterate_draws(seed, len(awards) + len(suspect_awards), "claims")
         yield from period.add_awards_in_slices(awards, draws, is_suspect=False)
         yield from period.add_awards_in_slices(suspect_awards, draws, is_suspect=True)
+
+    def vest_claims(self, transfer: Transfer, *, is_separate: bool) -> None:
+        """Exclude what `transfer` vests from the amounts that its key can forfeit to a period.
+
+        If it `is_separate`, it vests only the award of its audited round. A shared account mixes
+        rounds, so its pay counts for the oldest periods, even if an undiluted round has awarded it.
+        """
+        amount, number = transfer.vested, transfer.audited_round
+        periods = self.periods
+        if is_separate:
+            own_periods = [x for x in periods if x.first_round <= number <= x.last_award_round]
+            # Shared pay of the other periods may have been counted for this award.
+            periods = own_periods and [*reversed(own_periods), *periods]
+        for period in periods:
+            amount = period.vest_claims(transfer.key, amount)
 
     def forfeit_claims(self, key: PublicKey, amount: int) -> None:
         """End the claims of `key`, and attribute its forfeited `amount` to the latest periods."""
@@ -172,7 +188,7 @@ class RefundLedger(msgspec.Struct):
             elif amount:
                 self.prepaid_amounts[key] = -amount
 
-    def _select_period(self, award_count: int) -> DilutedPeriod:
+    def _select_period(self, round_number: int, award_count: int) -> DilutedPeriod:
         """The oldest period takes no further round, so that its audits can end."""
         open_periods = [period for period in self.periods if period.award_count]
         if len(open_periods) > 1:
@@ -181,7 +197,7 @@ class RefundLedger(msgspec.Struct):
             is_similar = 100 * change <= PERIOD_CHANGE_PERCENT * period.award_count
             if is_similar or len(self.periods) >= MAX_PERIOD_COUNT:
                 return period
-        self.periods.append(DilutedPeriod(award_count))
+        self.periods.append(DilutedPeriod(award_count, first_round=round_number))
         return self.periods[-1]
 
 

@@ -16,6 +16,11 @@ class TransferReason(StrEnum):
     OPEN_TRAINING = "open_training"  # the round had no procedure to replay
     REFUND = "refund"  # updates that had diluted the key's awards failed their audits
 
+    @property
+    def is_proof(self) -> bool:
+        """Whether such a transfer proves its key. A waiver also vests false updates."""
+        return self in (self.AUDIT_PASSED, self.OPEN_TRAINING)
+
 
 class Transfer(msgspec.Struct, frozen=True, gc=False):
     """What one audit or rule did to the pending amount of `key`."""

@@ -1,7 +1,7 @@
 """Claims that will get no audit: those of waived rounds, and those that expire in a flood."""
 
 from collections import Counter
-from collections.abc import Callable
+from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -27,9 +27,12 @@ class EndedClaims:
 
 
 def end_unaudited_claims(
-    ledger: VestingLedger, opening: RoundOpening, is_proven: Callable[[PublicKey], bool]
+    ledger: VestingLedger,
+    opening: RoundOpening,
+    is_proven: Callable[[PublicKey], bool],
+    paid_keys: Set[PublicKey] = frozenset(),
 ) -> EndedClaims:
-    """Apply the waiver and the limits of `opening` to the claims of `ledger`."""
+    """Apply the waiver and the limits of `opening` to `ledger`. No claim of `paid_keys` expires."""
     ended, last_round = EndedClaims(), opening.parameters.last_waived_round
     for key in [key for key in ledger.waived_amounts if is_proven(key)]:
         amount = ledger.waived_amounts.pop(key)
@@ -39,7 +42,9 @@ def end_unaudited_claims(
         if claim.stall_count > 1 and claim.audit_target.round_number <= last_round:
             _waive_claim(ledger, claim_id, last_round, is_proven, ended)
     if ledger.claims:
-        _expire_claims(ledger, opening, is_proven, ended)
+        _expire_claims(ledger, opening, lambda key: key in paid_keys or is_proven(key), ended)
+    for transfer in ended.transfers:
+        ledger.refunds.vest_claims(transfer, is_separate=False)
     for key, amount in ended.expired_amounts.items():
         ledger.refunds.forfeit_claims(key, amount)
     for key, _, _ in ended.waived_claims:
@@ -84,7 +89,7 @@ def _build_releases(key: PublicKey, amount: int, round_number: int) -> list[Tran
 def _expire_claims(
     ledger: VestingLedger,
     opening: RoundOpening,
-    is_proven: Callable[[PublicKey], bool],
+    is_exempt: Callable[[PublicKey], bool],
     ended: EndedClaims,
 ) -> None:
     """Drop all claims of some keys without other pay, which may be any number of Sybils."""
@@ -94,7 +99,7 @@ def _expire_claims(
         return
     accounts = AccountIndex(ledger.accounts)
     keys = {item: get_key(item) for item in claims}
-    keys = {item: key for item, key in keys.items() if not (is_proven(key) or key in accounts)}
+    keys = {item: key for item, key in keys.items() if not (is_exempt(key) or key in accounts)}
     if last_round <= 0 and len(keys) <= MAX_CLAIM_COUNT:
         return
     index = AccountIndex(claims, CLAIM_SUFFIX)

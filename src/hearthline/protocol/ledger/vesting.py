@@ -210,10 +210,12 @@ class VestingLedger(msgspec.Struct):
                 transfers.append(Transfer(key, 0, amount, reason, number, dropped=deferred_amount))
             elif target.round_number < round_number and key not in failed_keys:
                 if (account_id := self._find_account_id(target)) in self.claims:
-                    transfers.append(self._release_claim(account_id, round_number, sample_seed))
+                    transfer = self._release_claim(account_id, round_number, sample_seed)
                 else:
-                    amount = self._vest_audited(account_id, round_number)
-                    transfers.append(_build_vesting(target, amount))
+                    transfer = _build_vesting(target, self._vest_audited(account_id, round_number))
+                is_separate = account_id not in (key, build_claim_id(key))
+                self.refunds.vest_claims(transfer, is_separate=is_separate)
+                transfers.append(transfer)
         if self.failed_keys or failed_keys:
             accounts, claims = AccountIndex(self.accounts), AccountIndex(self.claims, CLAIM_SUFFIX)
             keys = {key for key in self.failed_keys if key in accounts or key in claims}
@@ -242,6 +244,7 @@ class VestingLedger(msgspec.Struct):
                 if amount := previous_amount - account.amount:
                     reason = TransferReason.AUDIT_WAIVED
                     transfers.append(Transfer(get_key(account_id), amount, 0, reason, number))
+                    self.refunds.vest_claims(transfers[-1], is_separate=False)
                     self.pending_amount -= amount
                 if not account.amount:
                     del self.accounts[account_id]
@@ -332,7 +335,10 @@ class VestingLedger(msgspec.Struct):
         self.refunds.periods = postings.refunds.periods
         self.pending_amount += postings.pending_amount
         self.deferred_amount += postings.deferred_amount
-        return [_build_vesting(award.target, award.amount) for award in postings.replayed_awards]
+        transfers = [_build_vesting(item.target, item.amount) for item in postings.replayed_awards]
+        for transfer in transfers:
+            self.refunds.vest_claims(transfer, is_separate=True)
+        return transfers
 
     def _release_claim(self, claim_id: AccountId, round_number: int, seed: Seed) -> Transfer:
         """Pay a claim whose audit has passed. Of several updates, half awaits the second sample."""

@@ -139,7 +139,7 @@ class EstablishedWorkers(msgspec.Struct):
         for transfer in body.transfers:
             if transfer.reason is TransferReason.AUDIT_FAILED:
                 standings.pop(transfer.key, None)
-            elif transfer.key in standings and transfer.reason is not TransferReason.REFUND:
+            elif transfer.key in standings and transfer.reason.is_proof:
                 standings[transfer.key].has_vested = True
 
 

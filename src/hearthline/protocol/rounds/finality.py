@@ -119,9 +119,12 @@ def _settle_round(
     )
     refund_inputs, ended = RefundInputs(), EndedClaims()
     if round_.abandon_reason is None:
-        audited_keys = {transfer.key for transfer in transfers}
+        audited_keys = {transfer.key for transfer in transfers if transfer.reason.is_proof}
         ended = end_unaudited_claims(
-            vesting, opening, lambda key: key in audited_keys or pool.established.is_proven(key)
+            vesting,
+            opening,
+            lambda key: key in audited_keys or pool.established.is_proven(key),
+            paid_keys={transfer.key for transfer in transfers},
         )
         refund_inputs = _build_refund_inputs(pool, pay, ended)
         transfers += ended.transfers

@@ -82,17 +82,28 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
         reward, max_amount = parameters.round_reward, self.compute_uncommitted_budget(parameters)
         return reward if max_amount is None else min(reward, max_amount)
 
-    def check_total_budget(self, previous: Parameters, parameters: Parameters) -> Refusal | None:
-        """Refuse a lower `total_budget` that deferred pay or refunds would exceed."""
-        budget, owed_amount = parameters.total_budget, self.committed_amount - self.spent_amount
+    def check_total_budget(
+        self, previous: Parameters, parameters: Parameters, open_amount: int
+    ) -> Refusal | None:
+        """Refuse a lower `total_budget` that deferred pay, refunds or the open round would exceed.
+
+        `open_amount` is the `reward_budget` of the open round, or 0 without one.
+        """
+        budget, min_budget = parameters.total_budget, self.committed_amount + open_amount
+        owed_amount = min_budget - self.spent_amount
         is_lower = budget and (budget < previous.total_budget or not previous.total_budget)
-        if not (is_lower and owed_amount and budget < self.committed_amount):
+        if not (is_lower and owed_amount and budget < min_budget):
             return None
+        purpose, remedy = "deferred pay and refunds", "which stops training"
+        if open_amount:
+            purpose, remedy = (
+                f"the open round, {purpose}",
+                "or run `hearthline pool pause --wait` first",
+            )
         return Refusal(
             ErrorCode.MALFORMED,
             f"total_budget is {budget:,}, but {self.spent_amount:,} is spent and {owed_amount:,} "
-            f"is reserved for deferred pay and refunds; set at least {self.committed_amount}, "
-            "which stops training",
+            f"is reserved for {purpose}; set at least {min_budget}, {remedy}",
         )
 
     def get_stop_reason(self, parameters: Parameters) -> str | None:
