@@ -85,7 +85,7 @@ def test_views_keep_every_outcome(history):
     lines = (history / "records.jsonl").read_bytes().splitlines()
     records = list(map(views.decode_record, lines))
     reasons = {update.zero_reason for record in records for update in record.body.updates}
-    assert reasons == {None, *ZeroReason}
+    assert reasons == {None, *ZeroReason} - {ZeroReason.DUPLICATE}  # which only version 6 has
     assert [record.header.round_number for record in records] == [1, 2, 3, 4, 5, 7, 8]
     assert records[1].body.juries and records[2].header.extensions
     assert sum(result.slashed for result in records[1].body.validators) == 500_000_000
