@@ -172,6 +172,21 @@ def test_only_an_advancing_upload_that_would_be_timely_can_keep_its_start(
 
 
 @pytest.mark.parametrize(
+    ("size", "is_queued", "has_start"),
+    [(0, False, False), (200, False, False), (1000, False, True), (0, True, True)],
+)
+def test_new_upload_has_a_start_only_after_the_bytes_of_a_second_or_in_the_queue(
+    size, is_queued, has_start
+):
+    node = Node(10_000, 40_000)
+    node.allowances.record_progress(KEY, size, node.now_ms)
+    if is_queued:
+        node.allowances.start_wait(KEY, node.now_ms, has_asked=True)
+    node.run_until(10_100)
+    assert (node.allowances.get_start(KEY, node.now_ms) is not None) is has_start
+
+
+@pytest.mark.parametrize(
     ("issued_ms", "has_node_failed", "expected_ms"),
     [(48_000, True, 40_000), (48_000, False, 0), (30_000, True, 0)],
 )

@@ -63,6 +63,25 @@ async def test_queue_stops_growing_on_a_link_that_is_slower_than_declared(max_lo
         task.cancel()
 
 
+async def test_queue_of_a_node_without_peers_starts_low_and_doubles_in_two_steps():
+    queue, indexes, counts = UploadQueue(), [], []
+
+    async def send_body(index):
+        async with queue.admit_body():
+            indexes.append(index)
+            await asyncio.Future()
+
+    queue.adjust_limit(0, transfer_s=0.045, has_peers=False)
+    tasks = [asyncio.create_task(send_body(index)) for index in range(100)]
+    for _ in range(6):
+        await asyncio.sleep(0)
+        counts.append(len(indexes))
+        queue.adjust_limit(0.05, transfer_s=0.045, has_peers=False)
+    assert counts == [4, 4, 8, 8, 16, 16]
+    for task in tasks:
+        task.cancel()
+
+
 async def test_reveals_that_overload_a_link_all_count_and_a_late_one_does_not(tmp_path):
     """The link needs 12 s for what begins 5 s before the deadline."""
     async with run_proxied_cluster(tmp_path, 1) as cluster:

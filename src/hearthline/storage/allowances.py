@@ -32,6 +32,7 @@ class UploadTick(NamedTuple):
     grace_ms: int = 0  # `Status.upload_grace_ms`
     link_bytes_per_s: float = math.inf  # of a probe, while that shows a full link
     has_log: bool = True  # without it, no upload can be checked, so the bytes of all count
+    has_peers: bool = True  # on other hosts, whose probes can reveal a slow link
 
 
 class UploadStart(NamedTuple):
@@ -201,10 +202,12 @@ class UploadAllowances:
         if clock.arrival_ms is not None:
             is_timely = self.get_stamp_ms(key, clock.arrival_ms) <= self._deadline_ms
             return UploadStart(start_ms, now_ms) if is_timely else None
-        own_ms = now_ms - clock.start_ms - self._get_delay_ms(clock, now_ms) - clock.unearned_ms
+        delay_ms = self._get_delay_ms(clock, now_ms) + clock.unearned_ms
+        own_ms = now_ms - clock.start_ms - delay_ms
         available_ms = self._deadline_ms + self._grace_ms - start_ms
-        if own_ms > MIN_DELAY_MS:  # the rate of a younger one is not known
-            own_ms *= clock.total_size / max(1, clock.size)
+        is_delayed = clock.is_queued or clock.has_moved or delay_ms >= MIN_DELAY_MS
+        if own_ms > MIN_DELAY_MS or not is_delayed:  # else it had no time to show its rate
+            own_ms = max(own_ms, MIN_DELAY_MS) * clock.total_size / max(1, clock.size)
         is_advancing = clock.idle_ms <= MIN_DELAY_MS
         return UploadStart(start_ms, now_ms) if is_advancing and own_ms <= available_ms else None
 
@@ -235,7 +238,7 @@ class UploadAllowances:
         recent_ms = now_ms - parameters.storage_timeout_ms
         advancing_count = sum(clock.size > 0 and clock.advanced_ms > recent_ms for clock in clocks)
         full_ms = self.link.measure_full_time_ms(
-            elapsed_ms, tick.link_bytes_per_s, advancing_count, parameters
+            elapsed_ms, tick.link_bytes_per_s, advancing_count, parameters, tick.has_peers
         )
         if self.link.is_full:
             flow_count = len(clocks) + _COPY_FLOW_COUNT

@@ -88,6 +88,11 @@ class NodeContext:
         return 2 * self.spec.value_count
 
     @property
+    def has_peer_hosts(self) -> bool:
+        """Whether the pool has several storage hosts."""
+        return self.peers.placement.host_count > 1
+
+    @property
     def is_member(self) -> bool:
         """Whether the pool lists this node."""
         return self.name in self.peers.urls

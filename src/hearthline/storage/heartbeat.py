@@ -106,7 +106,9 @@ class HeartbeatLogger:
             self.deadline_ms,
             context.parameters,
             can_store=context.store.disk.error is None and context.is_member,
-            uploads=UploadTick(status.upload_grace_ms, link_bytes_per_s, self.is_connected),
+            uploads=UploadTick(
+                status.upload_grace_ms, link_bytes_per_s, self.is_connected, context.has_peer_hosts
+            ),
             is_log_behind=context.coordinator.reveal_wait_s > LOG_TIMEOUT_S,
         )
 

@@ -209,7 +209,7 @@ class Ingress:
             capacity = min(link.recent_capacity, context.parameters.storage_bytes_per_s)
             is_congested = link.is_full and self._heartbeats.is_congested
             load = 1.0 if is_congested else self.get_rate() / capacity
-            self._queue.adjust_limit(load, context.update_size / capacity)
+            self._queue.adjust_limit(load, context.update_size / capacity, context.has_peer_hosts)
             await asyncio.sleep(STEP_S)
 
     def get_arrival_ms(self, request: web.Request) -> int:

@@ -1,5 +1,6 @@
 """For how much of the time valid bytes fill a node's downlink. It has no I/O and no clock."""
 
+import itertools
 import math
 from collections import deque
 
@@ -18,17 +19,25 @@ _MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 4, 40
 _MAX_RATE_SPREAD = 1.12  # of a constant rate; random arrivals vary it far more
 _MIN_UPLOAD_SPREAD = 1.5
 _MIN_UPLOAD_COUNT = 12  # among fewer, one steady sender may set the rate
+_MIN_UNPROBED_BYTES_PER_S = 125_000  # a trickle of a few keys must not pass for a full link
+_TREND_LENGTH = 16  # samples
+_TREND_UPLOAD_FACTOR = 3
+_MIN_TREND_UPLOAD_COUNT = 4
+_MAX_TREND_GAIN = 1.3  # of the rate, from `_TREND_UPLOAD_FACTOR` times the uploads
 
 
 class LinkLoad:
     """The capacity is `storage_bytes_per_s`, or the lower rate at the latest sign of a bottleneck.
 
     That is a lagging probe, or a rate that stays constant while the number of uploads changes.
+    Probes reveal a link under an eighth of the declared rate, so only the single host of a pool,
+    which has none, accepts so low a capacity.
     """
 
     def __init__(self) -> None:
         self.is_full = False
         self.bytes_per_s = 0.0  # a moving average
+        self._peak_bytes_per_s = 0.0  # since the last seal
         self._capacity = self._measured_capacity = math.inf  # in bytes per second
         self._received_size = 0  # since the last tick
         self._probed_ms = 0.0  # the further time for which those bytes fill a congested link
@@ -36,6 +45,7 @@ class LinkLoad:
         self._excess_ms = 0  # for which the rate has been well above it
         self._sample_size = self._sample_ms = 0
         self._samples = deque[tuple[float, int]](maxlen=_MAX_SAMPLE_COUNT)  # rate and upload count
+        self._trend = deque[tuple[float, int]](maxlen=_TREND_LENGTH)  # the same, at any rate
         self._history = deque[tuple[int, float]](maxlen=_HISTORY_LENGTH)  # since it was last full
 
     @property
@@ -45,14 +55,19 @@ class LinkLoad:
 
     def clear_capacity(self) -> None:
         """Assume the declared capacity again."""
-        self._measured_capacity = math.inf
+        self._measured_capacity, self._peak_bytes_per_s = math.inf, 0.0
 
     def record_bytes(self, size: int) -> None:
         """Note that `size` new and valid bytes have arrived."""
         self._received_size += size
 
     def measure_full_time_ms(
-        self, elapsed_ms: int, probe_bytes_per_s: float, upload_count: int, parameters: Parameters
+        self,
+        elapsed_ms: int,
+        probe_bytes_per_s: float,
+        upload_count: int,
+        parameters: Parameters,
+        has_peers: bool = True,
     ) -> float:
         """Return for how much of `elapsed_ms` the link was full.
 
@@ -65,7 +80,13 @@ class LinkLoad:
         self.bytes_per_s = weight * self.bytes_per_s + (1 - weight) * 1000 * size / elapsed_ms
         is_limited = self._detect_plateau(elapsed_ms, size, upload_count)
         is_limited |= probe_bytes_per_s < math.inf
-        self._update_capacity(elapsed_ms, is_limited, parameters.storage_bytes_per_s)
+        self._peak_bytes_per_s = max(self._peak_bytes_per_s, self.bytes_per_s)
+        min_capacity = parameters.storage_bytes_per_s / SLOWDOWN_FACTOR
+        if not has_peers and self.bytes_per_s < min_capacity:
+            min_capacity = max(self._peak_bytes_per_s / SLOWDOWN_FACTOR, _MIN_UNPROBED_BYTES_PER_S)
+            is_limited |= not self._sample_ms and self._detect_saturation()
+        is_measured = is_limited and self.bytes_per_s >= min_capacity
+        self._update_capacity(elapsed_ms, is_measured, parameters.storage_bytes_per_s)
         min_rate = self._capacity * (_IDLE_LINK_SHARE if self.is_full else FULL_LINK_SHARE)
         # A short probe can get `SLOWDOWN_FACTOR` times the rate of a long transfer.
         self._probed_ms += 1000 * SLOWDOWN_FACTOR * size / probe_bytes_per_s
@@ -88,6 +109,7 @@ class LinkLoad:
             return False
         samples = self._samples
         samples.append((self._sample_size / self._sample_ms, upload_count))
+        self._trend.append(samples[-1])
         self._sample_size = self._sample_ms = 0
         while max(samples)[0] > _MAX_RATE_SPREAD * min(samples)[0]:
             samples.popleft()
@@ -95,12 +117,27 @@ class LinkLoad:
         min_count = max(_MIN_UPLOAD_COUNT, _MIN_UPLOAD_SPREAD * min(counts))
         return len(samples) >= _MIN_SAMPLE_COUNT and max(counts) >= min_count
 
-    def _update_capacity(self, elapsed_ms: int, is_limited: bool, declared: int) -> None:
+    def _detect_saturation(self) -> bool:
+        """Return whether several times the uploads of an earlier second get about the same rate.
+
+        Packet losses on a slow link vary its rate too much for `_detect_plateau`.
+        """
+        sums = [(a[0] + b[0], (a[1] + b[1]) / 2) for a, b in itertools.pairwise(self._trend)]
+        if not sums or sums[-1][1] < _MIN_UPLOAD_COUNT:
+            return False
+        rate, count = sums[-1]
+        return any(
+            _MIN_TREND_UPLOAD_COUNT <= earlier_count <= count / _TREND_UPLOAD_FACTOR
+            and _IDLE_LINK_SHARE * earlier_rate <= rate <= _MAX_TREND_GAIN * earlier_rate
+            for earlier_rate, earlier_count in sums[:-2]
+        )
+
+    def _update_capacity(self, elapsed_ms: int, is_measured: bool, declared: int) -> None:
         self._recent_ms = max(0, self._recent_ms - elapsed_ms)
         is_exceeded = self.bytes_per_s * FULL_LINK_SHARE > self._measured_capacity
         self._excess_ms = self._excess_ms + elapsed_ms if is_exceeded else 0
-        if is_limited and SLOWDOWN_FACTOR * self.bytes_per_s >= declared:
+        if is_measured:
             self._measured_capacity, self._recent_ms = self.bytes_per_s, _RECENT_MS
         elif self._excess_ms > _MAX_EXCESS_MS:
-            self.clear_capacity()
+            self._measured_capacity = math.inf
         self._capacity = min(declared, self._measured_capacity)

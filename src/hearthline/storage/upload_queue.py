@@ -14,6 +14,7 @@ from typing import NamedTuple
 STEP_S = 0.5  # between two calls of `adjust_limit`: a new flow reaches its rate in that time
 
 _MIN_LIMIT = 4
+_UNPROBED_STEP_COUNT = 2  # per doubling, so that `LinkLoad` gets the rate of each limit
 _TARGET_LOAD = 0.95  # of the link
 _SATURATED_LOAD = 0.85
 _MAX_GROWTH_FACTOR = 2
@@ -58,13 +59,20 @@ class UploadQueue:
             self._active_count -= not waiter.cancelled()
             self._admit_waiters()
 
-    def adjust_limit(self, load: float, transfer_s: float) -> None:
-        """`load` is the used share of the link, which carries one update in `transfer_s`."""
+    def adjust_limit(self, load: float, transfer_s: float, has_peers: bool = True) -> None:
+        """`load` is the used share of the link, which carries one update in `transfer_s`.
+
+        Without `has_peers`, no probe tells whether a low `load` fills a far slower link.
+        """
+        is_unprobed = not has_peers and load <= _MIN_TRIAL_LOAD
+        transfer_s /= _MIN_TRIAL_LOAD if is_unprobed else 1
         trial, count = self._trial, self._active_count
         factor = _TARGET_LOAD / max(load, _TARGET_LOAD / _MAX_GROWTH_FACTOR)
         self._step_count += 1
         if load >= _SATURATED_LOAD:
             limit, self._trial = int(_DECAY_FACTOR * min(self._limit, count)), None
+        elif is_unprobed and self._waiters and self._step_count < _UNPROBED_STEP_COUNT:
+            limit = self._limit
         elif not (trial and self._waiters and _MIN_TRIAL_LOAD < load < _MIN_GAIN * trial.load):
             limit, self._step_count = math.ceil(factor * count), 0
             self._trial = _Trial(count, load) if self._waiters else None
