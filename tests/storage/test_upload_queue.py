@@ -163,7 +163,7 @@ async def test_proof_of_a_healthy_node_or_a_forged_one_gains_no_time(cluster, is
 @pytest.mark.xfail(strict=True, raises=RefusedError, reason="moves-without-credit")
 async def test_slow_upload_survives_a_node_that_only_its_worker_cannot_reach(cluster):
     (item,) = await cluster.open_reveal_window(reveal_window_ms=20_000, storage_timeout_ms=600_000)
-    cluster.client.upload_limiter = UploadLimiter(len(item.data) / 12)
+    cluster.client.upload_limiter = UploadLimiter(len(item.data) / 15)
     (port,), node_port = find_free_ports(1), URL(cluster.client.urls[NODE]).port
     async with TcpProxy(port, node_port) as proxy:
         cluster.client.urls[NODE] = f"http://127.0.0.1:{port}"
