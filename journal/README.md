@@ -1,7 +1,7 @@
 # Journal
 
 One file per design decision, with the options tried, their numbers, and the wrong guesses.
-[`bugs/`](bugs/) has one file per bug. Read [the architecture](../docs/architecture.md) first. Each number here is from the
+[`bugs/`](bugs/) has one file per bug, and [unverified leads](unverified-leads.md) are listed apart. Read [the architecture](../docs/architecture.md) first. Each number here is from the
 entry's own experiment; [performance.md](../docs/performance.md) has the current ones.
 
 ## The ten decisions that matter most

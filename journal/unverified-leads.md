@@ -1,0 +1,40 @@
+# Unverified leads
+
+Testers who did not write the code noted these during the work on version 6. None has a reproducing script. Later fixes may have removed some, so reproduce one before changing code.
+
+## Seen once
+
+- The writer is cut from storage while archive writes take 4 s: no round opened for 45 s. `_delegate_upload` allows 3 s, and the writer never yields.
+- Overload (102 uploads on three links of 10 MB/s) and a node's 5 s pause after the deadline lost one timely reveal, in one of two runs.
+- 72 uploads of 1.1 MB on three links of 1 MB/s need 80 s with copies. They took 156 s with the rate declared. With the default rate, 45 had no receipt after 200 s.
+- After a storage host was cut off for 4 s in a merge, 13 of 24 vetted workers reserved late in the next round.
+- 240 and 300 honest updates of 5.9 MB took validators to 2.5 and 2.7 GiB. `validator/sums.py` and `validator/buffers.py` have separate budgets of 1.5 GiB.
+- Rounds with only audits used up `total_budget`, and validators then got 24 units for 48 audits.
+- `worker.earnings.is_vetted` is false for one round after the account says true.
+- A marginal uplink is measured again after every reservation. A worker with a slow downlink skips every round, and nothing names the cause.
+
+## From reading: losses
+
+- `may_lack_blobs` is false if any node has a head, so after a partial loss of storage a restore does not search for a surviving model.
+- `repair_copies` ends at the first failing holder, so an unwritable node can block the repair of an emptied one.
+- A complete restore from the archive into a new directory drops the `may-lack-records` marker.
+- `settle --exec` misses failures in `echo "tx-$(pay)"` and `pay && log; echo id`.
+- A lost settlement's file that is supplied only at a second restore is deducted from later pay, instead of written off.
+- A replayed payout address after a restore; empty archived directories; an added node's `listen` in a restore.
+
+## From reading: pay
+
+- A pool of 0.5.0 whose `total_budget` is below its claims pays beyond it after the upgrade.
+- `coordinator/restore.py` leaves `progress.claimed_amount` stale for one round.
+- `verify` trusts positive `prepaid_amounts`.
+
+## From reading: deadlines and stalls
+
+- Invalid or repeated bytes count in `Ingress.get_rate`, and bodies without `Expect` bypass the queue, so a flood could starve queued workers.
+- The reservation cutoff does not move for a storage outage at the opening.
+- A storage long poll can last 60 s in a log outage.
+- On a read-only disk, `MeasurementFile.load_rows` makes a validator restart each round.
+- A feed is not paged, so a restarted validator of a small pool gets many MB in one frame.
+- `fetch_rows` makes two sequential requests per segment, and each publication carries all segments.
+- `validator/jobs.py` frees no earlier job's model while a replay is unfinished at each opening.
+- `join_pool` does not split a comma-separated URL, and needs a `Path` as `cache_directory`.
