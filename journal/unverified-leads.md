@@ -4,7 +4,6 @@ Testers who did not write the code noted these during the work on version 6. Non
 
 ## Seen once
 
-- The writer is cut from storage while archive writes take 4 s: no round opened for 45 s. `_delegate_upload` allows 3 s, and the writer never yields.
 - Overload (102 uploads on three links of 10 MB/s) and a node's 5 s pause after the deadline lost one timely reveal, in one of two runs.
 - 72 uploads of 1.1 MB on three links of 1 MB/s need 80 s with copies. They took 156 s with the rate declared. With the default rate, 45 had no receipt after 200 s.
 - After a storage host was cut off for 4 s in a merge, 13 of 24 vetted workers reserved late in the next round.
@@ -16,7 +15,6 @@ Testers who did not write the code noted these during the work on version 6. Non
 ## From reading: losses
 
 - `may_lack_blobs` is false if any node has a head, so after a partial loss of storage a restore does not search for a surviving model.
-- `repair_copies` ends at the first failing holder, so an unwritable node can block the repair of an emptied one.
 - A complete restore from the archive into a new directory drops the `may-lack-records` marker.
 - `settle --exec` misses failures in `echo "tx-$(pay)"` and `pay && log; echo id`.
 - A lost settlement's file that is supplied only at a second restore is deducted from later pay, instead of written off.

@@ -7,7 +7,7 @@ import pytest
 from hearthline.client.log_archive import ArchiveClient, ArchiveListing, ArchiveWriter
 from hearthline.client.storage_transport import StorageTransport
 from hearthline.pool.log_archive import STATE_SLOT, ObjectName
-from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 
 HEAD = ObjectName(STATE_SLOT, "1")
@@ -20,7 +20,7 @@ class FakeArchive(ArchiveClient):
         ]
         super().__init__(StorageTransport(nodes, None, None), b"secret")
         self.versions = {node.name: {} for node in nodes}
-        self.unreachable_names, self.stalled_names = set(), set()
+        self.unreachable_names, self.stalled_names, self.full_names = set(), set(), set()
 
     def list_holders(self, name):
         return {node for node, item in self.versions.items() if item.get(name.slot) == name.version}
@@ -30,7 +30,12 @@ class FakeArchive(ArchiveClient):
             raise ConnectionRefusedError
         return ArchiveListing(node_name, dict(self.versions[node_name]), 0)
 
+    async def read_object(self, node_name, name):
+        return self.cipher.encrypt_object(name, b"")
+
     async def write_object(self, node_name, name, data, *, is_urgent=False):
+        if node_name in self.full_names:
+            raise RefusedError(ErrorCode.STORAGE_FULL, "the disk is full")
         if node_name in self.stalled_names:
             await asyncio.Event().wait()
         self.versions[node_name][name.slot] = name.version
@@ -68,3 +73,18 @@ async def test_later_hosts_replace_more_failed_hosts_than_there_are_spares():
     await writer.list_holders()
     await writer.store_object(name := ObjectName(STATE_SLOT, "2"), b"")
     assert len(archive.list_holders(name) - archive.unreachable_names) == 3
+
+
+@pytest.mark.parametrize("host_count", [3, 4])
+async def test_unwritable_holder_does_not_block_the_repair_of_another(host_count):
+    archive, writer = await create_archive(host_count)
+    names = [HEAD, *(ObjectName(f"round-{number}") for number in range(5))]
+    for name in names:
+        await writer.store_object(name, b"")
+    full_name, emptied_name, _ = sorted(archive.list_holders(HEAD))
+    archive.full_names = {full_name}
+    archive.versions |= {full_name: {}, emptied_name: {}}
+    await writer.list_holders()
+    await writer.repair_copies(lambda: True)
+    for name in names:
+        assert archive.list_holders(name) == archive.versions.keys() - {full_name}

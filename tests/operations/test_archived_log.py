@@ -22,6 +22,7 @@ from hearthline.protocol import entries
 from hearthline.protocol.crypto import get_public_key
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.storage.log_bucket import LogBucket
+from hearthline.timing import RESEND_TIMEOUT_S
 from tests.operations.test_log_archive import (
     KEY,
     check_refusal,
@@ -135,6 +136,20 @@ async def test_round_is_not_final_until_replaced_storage_nodes_have_its_log(tmp_
         path, urls = tmp_path / "new", (cluster.client.urls["storage-2"],)
         await restore_copy(cluster, path, storage_urls=urls)
         assert await read_restored_pool(path, lambda item: item.get_header(number)) == header
+
+
+async def test_writer_without_storage_ends_rounds_through_a_slow_peer(tmp_path):
+    parameters = replace(PARAMETERS, commit_window_ms=300, reveal_window_ms=300)
+    config = build_local_config(3, 1, parameters)
+    async with run_cluster(tmp_path, value_count=1000, config=config) as cluster:
+        await cluster.coordinator.append_entries([entries.SetPaused(False)])
+        kill_nodes(cluster, *(node.name for node in config.coordinators))
+        for node in config.coordinators:
+            target = "tests.support.node_targets:run_coordinator_with_slow_archive"
+            arguments = {"pool": cluster.pool, "name": node.name, "delay_s": RESEND_TIMEOUT_S + 1}
+            cluster.processes.start_node(f"slow-{node.name}", target, arguments)
+        number = (await cluster.coordinator.get_status()).final_round_number
+        await cluster.wait_for_status(lambda status: status.final_round_number >= number + 2)
 
 
 @pytest.fixture

@@ -61,3 +61,26 @@ async def run_coordinator_with_only_required_uploads(pool, name):
     LogArchiver._is_progress_outdated = lambda _: False
     LogUploader.is_checkpoint_due = False
     await run_coordinator(pool, name)
+
+
+async def run_coordinator_with_slow_archive(pool, name, delay_s):
+    """Run a coordinator whose writes of a head take `delay_s`, and fail while it is the writer."""
+    from hearthline.client.log_archive import ArchiveClient
+    from hearthline.coordinator.log_archiver import LogArchiver
+    from hearthline.coordinator.node import run_coordinator
+    from hearthline.pool.log_archive import STATE_SLOT
+
+    run_uploads, write_object = LogArchiver.run_uploads, ArchiveClient.write_object
+
+    async def run_slow_uploads(archiver):
+        async def write_slowly(client, node_name, object_name, *arguments, **options):
+            if archiver._is_writer():
+                raise ConnectionRefusedError
+            await asyncio.sleep(delay_s if object_name.slot == STATE_SLOT else 0)
+            await write_object(client, node_name, object_name, *arguments, **options)
+
+        ArchiveClient.write_object = write_slowly
+        await run_uploads(archiver)
+
+    LogArchiver.run_uploads = run_slow_uploads
+    await run_coordinator(pool, name)

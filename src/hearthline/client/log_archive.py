@@ -232,12 +232,25 @@ class ArchiveWriter:
         }
 
     async def repair_copies(self, may_continue: Callable[[], bool]) -> None:
-        """Copy each listed object to the holders that lack it, after those that it requires."""
+        """Copy each listed object to the holders that lack it, after those that it requires.
+
+        A holder that fails a write gets no further object, and a spare host replaces it.
+        """
+        failed_names: set[str] = set()
+
+        async def copy_object(node_name: str, name: ObjectName, data: bytes) -> None:
+            try:
+                await self._write_object(node_name, name, data)
+            except REQUEST_ERRORS:
+                failed_names.add(node_name)
+
         names = [ObjectName(*item) for item in self.list_latest_versions().items()]
         for name in sorted(names, key=lambda item: rank_slot(item.slot)):
-            targets = self._list_lacking_holders(name)
+            targets = self._list_lacking_holders(name, failed_names)
             if targets and may_continue() and (data := await self.read_intact_object(name)):
-                await asyncio.gather(*(self._write_object(key, name, data) for key in targets))
+                while targets:
+                    await asyncio.gather(*(copy_object(key, name, data) for key in targets))
+                    targets = self._list_lacking_holders(name, failed_names)
 
     async def read_intact_object(self, name: ObjectName) -> bytes | None:
         """Return the encrypted object `name` from a listed node, if one has it intact."""
@@ -271,15 +284,16 @@ class ArchiveWriter:
         )
         return has_lagged or node_name in self._client.storage.health.down_names
 
-    def _list_lacking_holders(self, name: ObjectName) -> list[str]:
+    def _list_lacking_holders(self, name: ObjectName, failed_names: set[str]) -> list[str]:
         """A spare host deletes the segments that it has taken only once it has a checkpoint."""
-        holders = sorted(self._versions, key=self._is_avoided)[: self.replica_count]
+        node_names = [item for item in self._versions if item not in failed_names]
+        holders = sorted(node_names, key=self._is_avoided)[: self.replica_count]
         if name.slot == CHECKPOINT_SLOT:
             holders += (
                 node_name
-                for node_name, versions in self._versions.items()
+                for node_name in node_names
                 if node_name not in holders
-                and any(slot.startswith(SEGMENT_SLOT_PREFIX) for slot in versions)
+                and any(slot.startswith(SEGMENT_SLOT_PREFIX) for slot in self._versions[node_name])
             )
         return [node_name for node_name in holders if not self._has_object(node_name, name)]
 

@@ -43,7 +43,7 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.records import Phase
-from hearthline.timing import CHECK_INTERVAL_S, LOG_CYCLE_S, RESEND_TIMEOUT_S
+from hearthline.timing import CHECK_INTERVAL_S, LOG_CYCLE_S, SILENCE_TIMEOUT_S
 
 _logger = logging.getLogger(__name__)
 
@@ -68,7 +68,7 @@ class LogArchiver(ArchiveGates):
         self._reader = reader
         self._peers = peers
         self._uploader = LogUploader(pool, replica, reader, peers.session, data_directory)
-        self._can_delegate = False  # a peer has made up for the last failed upload
+        self._delegate_names: set[str] = set()  # of the peers that make up for failed uploads
         # What requests wait for.
         self._required_state_index = 0
         self._required_ledger_version = -1
@@ -98,7 +98,8 @@ class LogArchiver(ArchiveGates):
         if self._required_final_index < replica.last_change_index:
             self._required_final_index = replica.last_change_index
             replica.waiters.notify_topic("archiver")
-        return self._can_upload() and (self.failure is None or self._can_delegate)
+        has_delegate = not self._delegate_names.isdisjoint(self._peers.urls)
+        return self._can_upload() and (self.failure is None or has_delegate)
 
     def create_writer(self) -> ArchiveWriter | None:
         """Return a client of the archive, if the pool has one."""
@@ -142,16 +143,19 @@ class LogArchiver(ArchiveGates):
             self._attempt_count += 1
             try:
                 await (self._upload_head() if is_head_due else self._upload_segments())
-                failure_count, self.failure, self._can_delegate = 0, None, False
+                failure_count, self.failure = 0, None
+                self._delegate_names.clear()
             except (HearthlineError, OSError) as error:
                 failure_count, self.failure = failure_count + 1, _log_failure(error, self.failure)
                 self._failed_attempt = self._attempt_count
             waiters.notify_topic("archived")
             waiters.notify_topic("writer")
-            if self.failure:
-                self._can_delegate = self._is_writer() and await self._delegate_upload()
-                waiters.notify_topic("writer")
             await asyncio.sleep(compute_backoff_s(failure_count) if failure_count else 0)
+
+    async def run_delegations(self) -> None:
+        """As the writer, let the peers upload heads while own uploads fail, until cancelled."""
+        if self.is_enabled:
+            await self._peers.run_for_each_peer(self._run_delegation)
 
     async def run_checkpoints(self) -> None:
         """As the writer, replace each finished round's log with a checkpoint, until cancelled."""
@@ -193,29 +197,32 @@ class LogArchiver(ArchiveGates):
             due_time = time.monotonic() + ARCHIVE_REPAIR_INTERVAL_S
 
     async def _upload_head(self) -> None:
-        uploader, previous = self._uploader, self._uploader.effects
+        uploader = self._uploader
         is_urgent = self._is_round_waiting() and self.failure is None
         await uploader.list_archive(2 * ARCHIVE_LISTING_INTERVAL_S if is_urgent else 0)
-        await uploader.upload_head(is_urgent=is_urgent)
-        if uploader.effects is not previous and not is_urgent:
+        if await uploader.upload_head(is_urgent=is_urgent) and not is_urgent:
             self._state_attempt = self._attempt_count
 
     async def _upload_segments(self) -> None:
         await self._uploader.list_archive(ARCHIVE_LISTING_INTERVAL_S)
         await self._uploader.seal_records(self._get_max_unsealed_size())
 
-    async def _delegate_upload(self) -> bool:
+    async def _run_delegation(self, name: str) -> None:
         """A writer that alone cannot reach storage must not keep rounds from opening or ending."""
-        uploader = self._uploader
-        if not (self._is_progress_outdated() or self._is_round_waiting()):
-            return self._can_delegate
-        for name in self._peers.urls:
+        uploader, waiters = self._uploader, self._replica.waiters
+        while True:
+            await waiters.wait_for_topic("archived", CHECK_INTERVAL_S)
+            is_due = self._is_progress_outdated() or self._is_round_waiting()
+            if not (self.failure and self._is_writer() and is_due):
+                continue
             effects = uploader.read_effects()
-            with suppress(RefusedError):
-                await self._peers.send_request(name, ARCHIVED_PATH, RESEND_TIMEOUT_S)
-                uploader.effects = effects
-                return True
-        return False
+            try:
+                await self._peers.send_request(name, ARCHIVED_PATH, SILENCE_TIMEOUT_S)
+                uploader.add_effects(effects)
+                self._delegate_names.add(name)
+            except RefusedError:
+                self._delegate_names.discard(name)
+            waiters.notify_topic("writer")
 
     async def _wait_until(self, predicate: Callable[[], bool]) -> None:
         waiters, attempt_count = self._replica.waiters, self._attempt_count

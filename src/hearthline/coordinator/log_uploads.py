@@ -146,10 +146,11 @@ class LogUploader:
             await self._writer.store_object(name, msgspec.msgpack.encode(records), is_urgent=True)
             self.sealed_index = index
 
-    async def upload_head(self, *, is_urgent: bool) -> None:
+    async def upload_head(self, *, is_urgent: bool) -> bool:
         """Store every object that the replica's position depends on, and then a head for it.
 
         If `is_urgent`, a round waits, so this waits for no private file and not for the bucket.
+        Return False if the storage nodes have changed since the last listing.
         """
         replica, writer = self._replica, self._writer
         if not is_urgent:
@@ -160,7 +161,7 @@ class LogUploader:
         if self.sealed_index + 1 < replica.tail.first_index:
             raise RefusedError(ErrorCode.UNAVAILABLE, "the log grows faster than it is uploaded")
         if self._listed_version != replica.machine.pool.storage_version:
-            return  # the next attempt lists the new nodes
+            return False
         position, pool, effects = replica.position, replica.machine.pool, self.read_effects()
         records, storage_nodes = replica.tail.list_records(self.sealed_index), pool.storage_nodes
         if len(self._settlements.slots) != effects.settlement_count:
@@ -190,7 +191,13 @@ class LogUploader:
         ):
             await self._update_former_holders(name, data)
         self._membership, self._holder_urls = membership, writer.list_holder_urls(STATE_SLOT)
-        self.effects = effects
+        self.add_effects(effects)
+        return True
+
+    def add_effects(self, effects: ArchivedEffects) -> None:
+        """Record that the archive has `effects`. A peer's upload can overtake this node's."""
+        if effects.log_index >= self.effects.log_index:
+            self.effects = effects
 
     async def upload_checkpoint(self) -> None:
         """Store the ledger up to the replica's checkpoint, and then that, unless it is archived."""

@@ -160,6 +160,7 @@ async def run_background_tasks(
         tasks.create_task(coordinator.writer.run_appends())
         tasks.create_task(replica.database.run_flushes())
         tasks.create_task(coordinator.archiver.run_uploads())
+        tasks.create_task(coordinator.archiver.run_delegations())
         tasks.create_task(coordinator.archiver.run_checkpoints())
         tasks.create_task(coordinator.archiver.run_repairs())
         tasks.create_task(run_trimming(coordinator.name, log, replica, peers))
