@@ -4,6 +4,7 @@
 NEAR_LATENCY_MS = 20  # of a request within one site, with its jitter
 LOG_CYCLE_S = 0.25  # from sending an entry until the coordinators of all sites have applied it
 LOG_TIMEOUT_S = 1.0  # four cycles, or an election; an entry without an effect by then is lost
+MAX_PUBLICATION_S = 3.0  # from finality until the next opening, in which workers get their results
 
 # Loops
 MIN_RETRY_DELAY_S = 0.05  # the first backoff; much shorter than an election

@@ -1,6 +1,7 @@
 """Pipelined appends of a writer whose log commits only when the test lets it."""
 
 import asyncio
+import time
 from contextlib import closing
 from types import SimpleNamespace
 
@@ -158,6 +159,16 @@ async def test_log_continues_without_an_opening_while_results_are_sent(
         await commit_until_applied(node, node.writer.propose_entries([SetPaused(False)]))
     replica.database.flush_changes()
     assert (await replica.database.run_query(read_snapshot)).checkpoint.final_round_number == 1
+
+
+async def test_next_opening_waits_for_the_delivery_of_the_mean(simulation, node, monkeypatch):
+    monkeypatch.setattr("hearthline.coordinator.replica.MAX_PUBLICATION_S", 3600)
+    monkeypatch.setattr("hearthline.coordinator.replica.estimate_delivery_s", lambda *_: 7200)
+    start_time = time.monotonic()
+    await commit_until_applied(node, node.writer.propose_entries(simulation.log[-1].entries))
+    await commit_until_applied(node, node.writer.propose_entries([SetPaused(False)]))
+    assert node.replica.machine.get_opening() is None
+    assert start_time <= node.replica.publication_end_time - 3600 <= time.monotonic()
 
 
 @pytest.mark.parametrize("is_closing", [False, True])

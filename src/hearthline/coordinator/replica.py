@@ -36,7 +36,7 @@ from hearthline.coordinator.replication.log import (
     LogRecord,
     LogTrimmedError,
 )
-from hearthline.coordinator.timing import MAX_PUBLICATION_S
+from hearthline.protocol.committees.costs import estimate_delivery_s
 from hearthline.protocol.committees.records import TreeView
 from hearthline.protocol.crypto import Signature, compute_digest, derive_signing_key, sign_message
 from hearthline.protocol.entries import Batch, Entry, PayoutAddressEntry, RecordSettlement
@@ -46,7 +46,7 @@ from hearthline.protocol.ledger.settlements import SettlementSummary
 from hearthline.protocol.machine import Outcome, StateMachine
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundRecord, Status
-from hearthline.timing import LOG_CYCLE_S
+from hearthline.timing import LOG_CYCLE_S, MAX_PUBLICATION_S
 
 EntryT = TypeVar("EntryT")
 
@@ -205,9 +205,8 @@ class Replica:
         """Publish and store the round that the last record made final, if any."""
         if (record := self._unconfirmed) is not None:
             self._unconfirmed, self._is_checkpoint_due = None, True
-            # The next opening, the checkpoint and the database wait until all sites have answered.
-            duration_s = LOG_CYCLE_S + record.header.commit_count / RESULTS_PER_S
-            end_time = time.monotonic() + min(duration_s, MAX_PUBLICATION_S)
+            # The next opening, the checkpoint and the database wait until workers have the results.
+            end_time = time.monotonic() + self._estimate_publication_s(record)
             self.publication_end_time = self.database.earliest_write_time = end_time
             self.archive.add_round(record)
             _logger.info("round %d is final", record.header.round_number)
@@ -266,6 +265,14 @@ class Replica:
         if self.machine.status_version != previous_version:
             self.waiters.notify_topic("status")
             self.public_waiters.notify_topic("status")
+
+    def _estimate_publication_s(self, record: RoundRecord) -> float:
+        """An opening starts every validator's downloads and replays, which would delay the mean."""
+        opening, count = record.body.opening, record.header.commit_count
+        spec = self.machine.get_round_job(opening.round_number).model
+        node_count = len(self.machine.pool.storage_nodes)
+        delivery_s = estimate_delivery_s(spec, opening.parameters, count, node_count)
+        return min(LOG_CYCLE_S + count / RESULTS_PER_S + delivery_s, MAX_PUBLICATION_S)
 
     def _is_publishing(self, batch: LogBatch[Proposal[Entry]]) -> bool:
         """Return whether the latest round's results are being sent, and `batch` opens no round."""

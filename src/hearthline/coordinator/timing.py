@@ -11,7 +11,6 @@ PROBE_INTERVAL_S = 0.4  # of idle barriers, which detect a lost quorum, and of s
 ETCD_TIMEOUT_S = 5.0  # equals etcd's own for a request, to which etcd adds two election timeouts
 DISK_TIMEOUT_S = 5.0  # of one transaction or read, after which the coordinator is unhealthy
 MAINTENANCE_INTERVAL_S = 3.0  # of flushes, trims, repairs and other work that nothing waits for
-MAX_PUBLICATION_S = 3.0  # from finality until the next opening, in which homes fetch the results
 ARCHIVE_DELAY_S = 2.0  # after a round's end, in which clients have the storage nodes to themselves
 ARCHIVE_LISTING_INTERVAL_S = 5.0  # as a round ends, so that its last upload needs no listing
 ARCHIVE_REPAIR_INTERVAL_S = 10.0  # between comparisons of the log archive's copies

@@ -1,5 +1,6 @@
 """What a validator keeps from round to round of one job."""
 
+import asyncio
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -30,3 +31,5 @@ class ValidatorContext:
     threads: ModelThreads
     loader: JobLoader
     model_losses: dict[Digest, int] = field(default_factory=dict)  # on the evaluation set
+    # Locked from a round's opening until its workers have had time to download the mean.
+    round_lock: asyncio.Lock = field(default_factory=asyncio.Lock)

@@ -65,7 +65,8 @@ async def evaluate_models(context: ValidatorContext, sender: HeartbeatSender) ->
             sender.loss = None
         try:
             is_same_job = status.job_digest == context.job.digest
-            if is_same_job and status.phase in (Phase.COMMIT, Phase.FINAL):
+            is_idle = status.phase is Phase.FINAL and not context.round_lock.locked()
+            if is_same_job and (is_idle or status.phase is Phase.COMMIT):
                 sender.loss = await _evaluate_model(context, status)
                 handled_number = status.final_round_number
         except (HearthlineError, OSError) as error:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import functools
+import gc
 import logging
 from collections.abc import Callable, Sequence
 from pathlib import Path
@@ -22,13 +23,14 @@ from hearthline.model.memory import keep_freed_memory
 from hearthline.model.network import Network
 from hearthline.pool.files import lock_directory
 from hearthline.pool.keys import load_or_create_key, pin_pool_id
+from hearthline.protocol.committees.costs import estimate_delivery_s
 from hearthline.protocol.crypto import Digest, get_public_key
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.genesis import Job
 from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status
 from hearthline.service import METRICS_REGISTRY, create_application, serve_application
 from hearthline.service.connections import raise_open_file_limit
-from hearthline.timing import MAX_RETRY_DELAY_S
+from hearthline.timing import MAX_PUBLICATION_S, MAX_RETRY_DELAY_S
 from hearthline.validator.auditor import AuditRunner
 from hearthline.validator.context import ValidatorContext
 from hearthline.validator.heartbeats import HeartbeatSender, evaluate_models
@@ -108,6 +110,8 @@ async def run_validator(
                     )
                     is_exact = await run_preflight(context)
                 await threads.release_memory()
+                gc.freeze()  # full collections then skip the modules that the model has imported
+                job_stack.callback(gc.unfreeze)  # the next job needs the model's memory
                 follower.set_threads(threads)  # any earlier, a sealed round would pause the test
                 job_stack.callback(follower.set_threads, None)
                 sender.is_starting = False
@@ -154,6 +158,7 @@ class _StatusFollower:
         self.task = asyncio.create_task(self._follow_status(coordinator, storage))
         self.task.add_done_callback(lambda _: self._changed.set())
         self.status = status
+        self.commit_count = 0  # of the latest round; a final status has none
         self._changed = asyncio.Event()
         self._are_replays_paused = False
 
@@ -182,11 +187,23 @@ class _StatusFollower:
                 _logger.warning("cannot read the pool's status: %s", error)
                 await asyncio.sleep(MAX_RETRY_DELAY_S)
             self._changed.set()
+            if self.status.phase is not Phase.FINAL:
+                self.commit_count = self.status.commit_count
             # Sums and transfers need the processor even while the model is idle.
             is_merging = self.status.phase is Phase.MERGE
             if self._threads is not None:
                 self._threads.change_pause_count(is_merging - self._are_replays_paused)
                 self._are_replays_paused = is_merging
+
+
+async def wait_for_delivery(
+    context: ValidatorContext, opening: RoundOpening, commit_count: int
+) -> None:
+    """Leave the processor to storage nodes and workers. The next opening waits at least as long."""
+    node_count = len(context.storage.urls)
+    delay_s = estimate_delivery_s(context.job.model, opening.parameters, commit_count, node_count)
+    with context.threads.pause_replays():
+        await asyncio.sleep(min(delay_s, MAX_PUBLICATION_S))
 
 
 async def _serve_rounds(
@@ -202,9 +219,11 @@ async def _serve_rounds(
             opening = await context.coordinator.get_opening(number)
             context.storage.set_declared_rate(opening.parameters, len(opening.validators))
             if context.key in opening.validators:
-                with recorder.record_round(context, number):
-                    await create_round(opening).run_until_final()
-                _logger.info("served round %d", number)
+                async with context.round_lock:
+                    with recorder.record_round(context, number):
+                        await create_round(opening).run_until_final()
+                    _logger.info("served round %d", number)
+                    await wait_for_delivery(context, opening, follower.commit_count)
                 await context.threads.release_memory()
             else:
                 _logger.info("key %s has no active stake in round %d", context.key, number)

@@ -47,6 +47,14 @@ def estimate_shard_replay_ms(spec: ModelSpec, parameters: Parameters) -> int:
     return CostModel(spec, parameters).estimate_compute_ms(token_count)
 
 
+def estimate_delivery_s(
+    spec: ModelSpec, parameters: Parameters, commit_count: int, storage_node_count: int
+) -> float:
+    """Return the time in which storage sends every worker the mean, at half of its links' rate."""
+    bytes_per_s = max(1, storage_node_count) * parameters.storage_bytes_per_s / 2
+    return commit_count * 2 * spec.value_count / bytes_per_s
+
+
 class CostModel:
     """Converts tokens and bytes to milliseconds."""
 
