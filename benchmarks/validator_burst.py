@@ -7,6 +7,7 @@ processor and disk are the only limits.
 import argparse
 import asyncio
 import functools
+import itertools
 import multiprocessing
 import tempfile
 import time
@@ -38,6 +39,7 @@ from hearthline.validator.threads import ModelThreads
 BURST_S = 30
 REVEAL_S = 1.3  # from the start of an upload to its event; the last starts 1 s before the deadline
 LOG_CYCLE_S = 0.25
+STEP_TASK_COUNT = 9
 
 
 class ScriptedValidatorRound(ValidatorRound):
@@ -154,7 +156,22 @@ async def measure_round(round_, seed):
         f"{loop_s:.1f} in the loop, {(end[2] - initial_cpu_s) / update_count:.3f} s per update",
         flush=True,
     )
+    await measure_steps(round_)
     round_.events.put_nowait(None)
+
+
+async def measure_steps(round_):
+    """Print the median cost of a step task on a quarter of the batch, and on all of it."""
+    threads, task_ids = round_.context.threads, itertools.count(4)
+    for part_count in (4, 1):
+        costs_s = []
+        for task_id in itertools.islice(task_ids, STEP_TASK_COUNT):
+            start = (time.monotonic(), threads.cpu_s)
+            task = tasks.StepTask(task_id, (0, 1), round_.inputs.gradient, task_id, 0, part_count)
+            await round_.request_answer(task)
+            costs_s.append(np.subtract((time.monotonic(), threads.cpu_s), start))
+        duration_ms, cpu_ms = 1000 * np.median(costs_s, axis=0)
+        print(f"step task on 1/{part_count}: {duration_ms:.0f} ms, CPU {cpu_ms:.0f} ms", flush=True)
 
 
 async def measure_rounds(options, spec, address, directory, ca_file):

@@ -3,6 +3,7 @@
 import dataclasses
 import json
 import math
+from unittest.mock import Mock
 
 import numpy as np
 import peft
@@ -21,7 +22,7 @@ from hearthline.model.adapter import (
     unflatten_adapter,
 )
 from hearthline.model.effects import DivergenceEstimator
-from hearthline.model.network import MAX_LOSS, Network, load_base_model
+from hearthline.model.network import MAX_LOSS, Network, compute_merged_loss, load_base_model
 from hearthline.model.presets import PRESETS, ModelOptions, get_preset_directory
 from hearthline.model.scorer import compute_gain_gradient
 from hearthline.model.updates import measure_row_gains
@@ -233,3 +234,15 @@ def test_bad_directory_and_device_are_refused(tmp_path):
         Network(tiny.spec, tmp_path)
     with pytest.raises(HearthlineError, match="device 'gpu'"):
         Network(tiny.spec, tiny.base_directory, device="gpu")
+
+
+def test_consecutive_losses_of_one_adapter_merge_it_once(monkeypatch):
+    tiny = get_tiny_round()
+    network, adapter = Network(tiny.spec, tiny.base_directory), tiny.adapter + np.float32(0.01)
+    monkeypatch.setattr(network, "merge_adapter", Mock(wraps=network.merge_adapter))
+    for merge_count in (1, 2):
+        adapter *= 2  # in place, as a child's shared memory changes
+        for rows in np.split(tiny.batch[:4], 2):
+            expected = tiny.network.compute_loss(adapter, rows) / LOSS_SCALE
+            assert compute_merged_loss(network, adapter, rows) == pytest.approx(expected, abs=1e-4)
+        assert network.merge_adapter.call_count == merge_count

@@ -132,6 +132,7 @@ class Network:
             if type(module) is torch.nn.Linear:
                 module.__class__ = FrozenLinear  # keeps its hooks and tied weights
         self._pass_token_count = self._choose_pass_token_count()
+        self._merged: tuple[Adapter, dict[str, Tensor]] | None = None  # the latest, with its source
 
     def _choose_pass_token_count(self) -> int:
         if self.device.type != "cpu":
@@ -173,6 +174,13 @@ class Network:
             if layer.weight.numel() <= _MAX_MERGED_SIZE_RATIO * factor_size:
                 factors[a_name] = layer.merge_factors(factors[a_name], factors.pop(b_name))
         return factors
+
+    def load_merged_adapter(self, adapter: Adapter) -> dict[str, Tensor]:
+        """Return `merge_adapter` of `adapter`. Consecutive jobs on one adapter merge it once."""
+        if self._merged is None or not np.array_equal(self._merged[0], adapter):
+            self.clear_factors()
+            self._merged = adapter.copy(), self.merge_adapter(self.load_vector(adapter))
+        return self._merged[1]
 
     def split_trainable_adapter(self, adapter: Tensor, gradient: Tensor) -> dict[str, Tensor]:
         """Return views of `adapter` whose gradients accumulate in the flat `gradient`."""
@@ -272,6 +280,7 @@ class Network:
 
     def clear_factors(self) -> None:
         """Drop the references to the adapter of the last pass."""
+        self._merged = None
         for layer, *_ in self.layers:
             layer.factors.clear()
 
@@ -319,4 +328,4 @@ class Network:
 
 def compute_merged_loss(network: Network, adapter: Adapter, tokens: Tokens) -> float:
     """Return the mean next-token loss in nats, with `adapter` merged into the weights."""
-    return network.compute_mean_loss(network.merge_adapter(network.load_vector(adapter)), tokens)
+    return network.compute_mean_loss(network.load_merged_adapter(adapter), tokens)
