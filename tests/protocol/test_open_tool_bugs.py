@@ -16,7 +16,7 @@ import numpy as np
 from hearthline.protocol.arithmetic.packing import pack_block, unpack_blocks
 
 values = np.arange(-512, 512, dtype=np.int16)
-print(np.array_equal(unpack_blocks(len(values), pack_block(values)), values))
+print(np.array_equal(*unpack_blocks(len(values), pack_block(values)), values))
 """
 
 

@@ -114,8 +114,8 @@ async def test_worker_reserves_while_the_mean_is_still_downloading(live_pool, mo
         HomeClient.wait_for_mean,
     )
 
-    async def download_until_reserved(home, round_number, body_started):
-        body_started.set()
+    async def download_until_reserved(home, round_number, body_buffer):
+        body_buffer.acquire_buffer()
         has_reserved.clear()
         await has_reserved.wait()
         return await wait_for_mean(home, round_number)

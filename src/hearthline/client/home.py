@@ -16,6 +16,7 @@ from hearthline.client.failover import REQUEST_ERRORS, cancel_task
 from hearthline.client.home_transport import HomeTransport
 from hearthline.client.node_order import MAX_CYCLE_LENGTH
 from hearthline.client.pool_time import PoolTimeEstimate, get_monotonic_ms
+from hearthline.client.response_bodies import BodyBuffer
 from hearthline.client.storage import MAX_ITEM_COUNT, ItemsRequest, StorageClient, collect_chunks
 from hearthline.client.storage_reveals import RevealUpload
 from hearthline.client.timing import (
@@ -204,17 +205,17 @@ class HomeClient(HomeTransport):
                 upload.set_nodes([node.name for node in nodes])
 
     async def wait_for_mean(
-        self, round_number: int, body_started: asyncio.Event | None = None
-    ) -> bytes:
+        self, round_number: int, body_buffer: BodyBuffer | None = None
+    ) -> Buffer:
         """Return the round's unverified mean, packed or not. Refused if no node has one."""
         while True:
             if data := await self.send_request(
                 f"/v1/means/{round_number}?may_pack=1",
-                bytes,
+                lambda body: body,
                 wait_ms=self._choose_final_wait_ms(),
                 queue_delay_s=self._compute_final_queue_delay_s(),
                 is_obsolete=partial(self._is_round_published, round_number),
-                body_started=body_started,
+                body_buffer=body_buffer,
             ):
                 return data
 
@@ -360,7 +361,7 @@ class HomeClient(HomeTransport):
             self._pool = replace(self._pool, coordinator_urls=urls)
         return status
 
-    def _decode_publication(self, data: bytes) -> _PublicationResponse:
+    def _decode_publication(self, data: Buffer) -> _PublicationResponse:
         return self._check_publication(_PUBLICATION_DECODER.decode(data))
 
     def _check_publication(self, response: _PublicationResponse) -> _PublicationResponse:
@@ -372,7 +373,7 @@ class HomeClient(HomeTransport):
         return response
 
 
-def _check_items_size(expected_size: int, data: bytes) -> bytes:
+def _check_items_size(expected_size: int, data: Buffer) -> Buffer:
     if len(data) != expected_size:
         message = f"the response has {len(data)} bytes, expected {expected_size}"
         raise RefusedError(ErrorCode.UNAVAILABLE, message)

@@ -23,11 +23,13 @@ from hearthline.client.failover import (
     describe_error,
 )
 from hearthline.client.node_order import NodeAttempts, NodeOrder
+from hearthline.client.response_bodies import STALL_S_PER_BYTE, BodyBuffer, read_body
 from hearthline.client.retries import compute_backoff_s
 from hearthline.client.sessions import read_response
 from hearthline.client.slow_node_reports import SlowNodeReporter
 from hearthline.client.storage import StorageClient
 from hearthline.client.storage_transport import CHUNK_SIZE
+from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.records import PoolInfo
@@ -45,7 +47,6 @@ ResultT = TypeVar("ResultT")
 
 _MAX_DOUBLING_COUNT = 4  # of the timeout at one site
 _MAX_FAST_HEDGE_COUNT = 6
-_STALL_S_PER_BYTE = 1e-7  # extends the timeout of a body, whose received bytes a retry discards
 _HEDGE_TIMEOUT_SHARE = 1 / 3  # a request without peers is hedged after four times its stall timeout
 _HEDGED_NODE_COUNT = 3  # with the home; one of its successors may be down
 
@@ -187,20 +188,20 @@ class HomeTransport:
     async def send_request(
         self,
         path: str,
-        decode: Callable[[bytes], ResultT],
+        decode: Callable[[Buffer], ResultT],
         message: object = None,
         wait_ms: int = 0,
         queue_delay_s: float = 0.0,
         is_obsolete: Callable[[], bool] = lambda: False,
         timeout_scale: float = 1.0,
-        body_started: asyncio.Event | None = None,
+        body_buffer: BodyBuffer | None = None,
     ) -> ResultT:
         """GET `path`, or POST `message` to it, until a node answers or refuses for good.
 
         All attempts of a long poll share `wait_ms`, so a second silent node costs only its timeout.
         `queue_delay_s` extends the timeout of a request that all workers send at the same time.
         This raises `unavailable` if `is_obsolete` holds after a cycle of failures and its refresh.
-        `body_started` is set when a response has arrived without all of its body.
+        `body_buffer` receives a body that does not arrive with the head of its response.
         """
         body = None if message is None else msgspec.json.encode(message)
         warning_s = time.monotonic() + REPORT_INTERVAL_S
@@ -218,7 +219,7 @@ class HomeTransport:
                 wait_s = max(0.0, wait_end_s - time.monotonic())
                 try:
                     request = self._fetch_body(
-                        node, path, body, wait_s, timeout_s, None, body_started, polls
+                        node, path, body, wait_s, timeout_s, None, body_buffer, polls
                     )
                     data = await request
                     self._reporter.record_response(path, self.list_nodes()[0].name, len(data))
@@ -263,7 +264,7 @@ class HomeTransport:
     async def send_hedged_request(
         self,
         path: str,
-        decode: Callable[[bytes], ResultT],
+        decode: Callable[[Buffer], ResultT],
         message: object,
         queue_delay_s: float,
         send_by_s: float,
@@ -319,9 +320,9 @@ class HomeTransport:
         wait_s: float,
         timeout_s: float,
         connect_timeout_s: float | None = None,
-        body_started: asyncio.Event | None = None,
+        body_buffer: BodyBuffer | None = None,
         polls: _Polls | None = None,
-    ) -> bytes:
+    ) -> Buffer:
         if polls is None:
             response = await self._open_response(
                 node, path, body, wait_s, timeout_s, connect_timeout_s
@@ -334,9 +335,8 @@ class HomeTransport:
         async with response:
             if response.content.is_eof():
                 return await response.read()
-            if body_started is not None:
-                body_started.set()
-            return await self._read_hedged_body(node, response, path, body, timeout_s)
+            buffer = body_buffer.acquire_buffer() if body_buffer else bytearray()
+            return await self._read_hedged_body(node, response, path, body, timeout_s, buffer)
 
     async def _read_hedged_body(
         self,
@@ -345,22 +345,24 @@ class HomeTransport:
         path: str,
         body: bytes | None,
         timeout_s: float,
-    ) -> bytes:
+        buffer: bytearray,
+    ) -> Buffer:
         """Read `response`. If it lags, also ask the next node, and move there if it wins."""
         nodes = {item.name: item for item in (node, *self.list_nodes())}
         errors: dict[str, Exception] = {}
 
-        async def fetch_body(attempt: NodeRequest) -> bytes:
+        async def fetch_body(attempt: NodeRequest) -> bytearray:
             if attempt.name == node.name:
-                return await _read_body(attempt, response, timeout_s)
-            data, wait_s = b"", 0.0
+                return await read_body(attempt, response, timeout_s, buffer)
+            data, wait_s = bytearray(), 0.0
             while not data:  # a long poll has expired
                 request = self._open_response(nodes[attempt.name], path, body, wait_s, timeout_s)
                 async with await request as other_response:
-                    data, wait_s = await _read_body(attempt, other_response, timeout_s), timeout_s
+                    await read_body(attempt, other_response, timeout_s, data)
+                wait_s = timeout_s
             return data
 
-        async def run_attempt(attempt: NodeRequest) -> tuple[str, bytes | Exception]:
+        async def run_attempt(attempt: NodeRequest) -> tuple[str, bytearray | Exception]:
             try:
                 return attempt.name, await fetch_body(attempt)
             except REQUEST_ERRORS as error:
@@ -369,7 +371,7 @@ class HomeTransport:
                 errors[attempt.name] = error
                 raise RefusedError(ErrorCode.UNAVAILABLE, describe_error(error)) from error
 
-        silence_s = timeout_s + (response.content_length or 0) * _STALL_S_PER_BYTE
+        silence_s = timeout_s + (response.content_length or 0) * STALL_S_PER_BYTE
         policy = FailoverPolicy(_HEDGE_TIMEOUT_SHARE * silence_s, abandon_timeout_s=math.inf)
         names = list(nodes)[:_HEDGED_NODE_COUNT]
         operation = FailoverOperation(names, run_attempt, policy, self.storage.health)
@@ -412,26 +414,6 @@ class HomeTransport:
                 async with response:
                     await read_response(response)
             return response
-
-
-async def _read_body(
-    attempt: NodeRequest, response: aiohttp.ClientResponse, timeout_s: float
-) -> bytes:
-    """Raise `TimeoutError` if no byte arrives for `timeout_s`.
-
-    TCP doubles its retransmission timeout after each loss, so a new connection is then faster.
-    """
-    reader, chunks = response.content, []
-    while not reader.at_eof():
-        size = reader.total_bytes
-        try:
-            async with asyncio.timeout(timeout_s + size * _STALL_S_PER_BYTE):
-                chunks.append((await reader.readchunk())[0])
-            attempt.record_bytes(len(chunks[-1]), response.content_length or 0)
-        except TimeoutError:
-            if reader.total_bytes == size:  # otherwise only this process was blocked
-                raise
-    return b"".join(chunks)
 
 
 def _is_fault_of_node(error: BaseException | None) -> bool:

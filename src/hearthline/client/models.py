@@ -7,6 +7,7 @@ estimated weights, in which case a later mean can replace it.
 
 import asyncio
 import logging
+from collections.abc import Iterable
 from typing import NamedTuple
 
 import numpy as np
@@ -15,9 +16,12 @@ from numpy.typing import NDArray
 
 from hearthline.client.failover import cancel_task
 from hearthline.client.home import HomeClient
+from hearthline.client.response_bodies import BodyBuffer
 from hearthline.protocol.arithmetic.merge_kernels import apply_mean
 from hearthline.protocol.arithmetic.packing import unpack_blocks
+from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
 from hearthline.protocol.arithmetic.tensors import (
+    Buffer,
     build_mean_header,
     build_model_header,
     decode_mean,
@@ -31,6 +35,7 @@ from hearthline.protocol.records import RoundOpening
 from hearthline.protocol.rounds.admission import compute_cutoff_ms
 
 _BLOCKING_CUTOFF_SHARE = 0.2  # for which a download may delay the next round's reservation
+_PACKED_SIZE_PER_VALUE = 1.33  # 10 bits, and 2% of outliers; a longer mean extends the buffer
 
 _logger = logging.getLogger(__name__)
 
@@ -47,7 +52,7 @@ class _ModelInputs(NamedTuple):
     """All that the next model depends on, except its step."""
 
     base: HeldModel
-    mean_data: bytes  # stays packed, since new pages cost more than unpacking
+    mean_data: Buffer  # stays packed, since new pages cost more than unpacking
     opening: RoundOpening
 
 
@@ -85,7 +90,9 @@ class ModelFollower:
         """Fetch the inputs of the model that follows `opening`, if the round has a mean."""
         try:
             if base := await self.fetch_velocity(opening):
-                data = await self._home.wait_for_mean(opening.round_number, self._download_started)
+                size = round(_PACKED_SIZE_PER_VALUE * self._spec.value_count)
+                buffer = BodyBuffer(size, self._download_started)
+                data = await self._home.wait_for_mean(opening.round_number, buffer)
                 self._inputs = _ModelInputs(base, data, opening)
         except RefusedError as error:
             _logger.debug("round %d: no mean: %s", opening.round_number, error)
@@ -136,15 +143,25 @@ class ModelFollower:
 
 
 def _compute_model(spec: ModelSpec, inputs: _ModelInputs, step: int) -> HeldModel | None:
-    """Return None if the mean is malformed."""
-    base, data, momentum = inputs.base, inputs.mean_data, inputs.opening.procedure.momentum
-    is_packed = len(data) < build_mean_header(spec)[1]
+    """Return None if the mean is malformed. Each block is hashed while it is in the CPU cache."""
+    base, momentum, start = inputs.base, inputs.opening.procedure.momentum, 0
+    adapter, velocity = np.empty(spec.value_count, np.float32), np.empty(spec.value_count, np.int32)
+    hasher = blake3(build_model_header(spec)[0])
     try:
-        mean = unpack_blocks(spec.value_count, data) if is_packed else decode_mean(spec, data)
+        for mean in _iterate_blocks(spec, inputs.mean_data):
+            block = slice(start, start := start + len(mean))
+            base_velocity = None if base.velocity is None else base.velocity[block]
+            outputs = adapter[block], velocity[block]
+            apply_mean(spec, base.adapter[block], base_velocity, mean, momentum, step, outputs)
+            hasher.update(adapter[block].data.cast("B"))
     except RefusedError:
         return None
-    adapter, velocity = apply_mean(spec, base.adapter, base.velocity, mean, momentum, step)
-    hasher = blake3(build_model_header(spec)[0])
-    hasher.update(adapter.data.cast("B"))
     adapter.flags.writeable = False
     return HeldModel(hasher.hexdigest(), adapter, velocity)
+
+
+def _iterate_blocks(spec: ModelSpec, mean_data: Buffer) -> Iterable[NDArray[np.int16]]:
+    if len(mean_data) < build_mean_header(spec)[1]:
+        return unpack_blocks(spec.value_count, mean_data)
+    mean = decode_mean(spec, mean_data)
+    return (mean[start : start + BLOCK_LENGTH] for start in range(0, len(mean), BLOCK_LENGTH))

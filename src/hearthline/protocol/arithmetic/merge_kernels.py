@@ -79,12 +79,16 @@ def apply_mean(
     mean: NDArray[np.int16],
     momentum: int,
     step: int,
+    outputs: tuple[NDArray[np.float32], NDArray[np.int32]] | None = None,
 ) -> tuple[NDArray[np.float32], NDArray[np.int32]]:
-    """Return the adapter and the velocity of `apply_momentum` and `apply_step`, for `step` > 0."""
+    """Return the adapter and the velocity of `apply_momentum` and `apply_step`, for `step` > 0.
+
+    They are written to `outputs`, if that is set.
+    """
     if velocity is None:
         velocity = np.zeros(len(mean), np.int32)
-    assert step > 0 and len(adapter) == len(velocity) == len(mean)
-    outputs = np.empty(len(mean), np.float32), np.empty(len(mean), np.int32)
+    outputs = outputs or (np.empty(len(mean), np.float32), np.empty(len(mean), np.int32))
+    assert step > 0 and all(len(array) == len(mean) for array in (adapter, velocity, *outputs))
     _apply_mean(adapter, velocity, mean, momentum, compute_step_factor(spec, step), *outputs)
     return outputs
 

@@ -5,6 +5,8 @@ their indexes and values; bits 0-7 of all values; and bits 8-9, with one bit pai
 Importing this module compiles its kernel, or loads it from numba's cache.
 """
 
+from collections.abc import Iterator
+
 import numpy as np
 from numba import types
 from numpy.typing import NDArray
@@ -41,9 +43,9 @@ def pack_block(values: NDArray[np.int16]) -> bytes:
     return b"".join(array.tobytes() for array in arrays)
 
 
-def unpack_blocks(value_count: int, data: Buffer) -> NDArray[np.int16]:
-    """Return the `value_count` values of the concatenated blocks in the untrusted `data`."""
-    values, offset = np.empty(value_count + -value_count % 4, np.int16), 0
+def unpack_blocks(value_count: int, data: Buffer) -> Iterator[NDArray[np.int16]]:
+    """Yield the concatenated blocks in the untrusted `data`, which have `value_count` values."""
+    offset = 0
 
     def read_array(dtype: str, count: int) -> NDArray[np.integer]:
         nonlocal offset
@@ -53,11 +55,13 @@ def unpack_blocks(value_count: int, data: Buffer) -> NDArray[np.int16]:
 
     try:
         for start in range(0, value_count, BLOCK_LENGTH):
-            block, outlier_count = values[start : start + BLOCK_LENGTH], read_array("<u4", 1).item()
+            length = min(BLOCK_LENGTH, value_count - start)
+            block = np.empty(length + -length % 4, np.int16)
+            outlier_count = read_array("<u4", 1).item()
             indexes, outliers = read_array("<u2", outlier_count), read_array("<i2", outlier_count)
             low_bits, high_bits = read_array("u1", len(block)), read_array("u1", len(block) // 4)
             _join_bits(low_bits, high_bits, block)
             block[indexes] = outliers
+            yield block[:length]
     except (ValueError, IndexError) as error:
         raise RefusedError(ErrorCode.MALFORMED, f"the packed mean is invalid: {error}") from error
-    return values[:value_count]
