@@ -134,8 +134,7 @@ def test_keys_are_vetted_although_their_updates_earn_nothing(overrides):
     check_money(study)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flood-lowers-failed-tests")
-def test_newcomers_failed_tests_earn_the_common_rate_beside_a_flood():
+def test_newcomers_failed_tests_earn_the_common_rate_beside_30_noise_keys():
     study = run_rounds([], round_reward=ROUND_REWARD, full_reward_worker_count=1)
     study.pool.vet_workers(KEYS[:4])
     study.run_round(dict.fromkeys(world.build_keys("flood", 30), DIVERGED_COPY))
