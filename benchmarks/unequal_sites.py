@@ -152,8 +152,8 @@ def apply_fault(cluster, namespace_paths, fault):
     elif fault == "cut-site":
         drop_packets(namespace_paths, f"198.18.{SITE_COUNT - 1}.0/24")
     else:
-        drop_packets(namespace_paths, get_address(SITE_COUNT - 1), "")
-        cluster.processes.kill_node(cluster.names[SITE_COUNT - 1])
+        drop_packets(namespace_paths, get_address(len(cluster.names) - 1), "")
+        cluster.processes.kill_node(cluster.names[-1])
 
 
 def draw_quotas(rng, names, options):

@@ -77,3 +77,17 @@ def test_consecutive_indexes_select_each_node_of_a_site_equally_often():
     placement = Placement(StorageNode(f"n{index}", "", site="ab"[index % 2]) for index in range(10))
     names = [name for index in range(7, 17) for name in placement.select_by_index(index)]
     assert sorted(names) == sorted([*placement.hosts] * 2)
+
+
+@pytest.mark.parametrize("process_count", [1, 4])
+def test_substitutes_for_new_copies_are_on_other_hosts_and_equally_loaded(process_count):
+    placement, counts = Placement(build_nodes((33, 33, 33), process_count)), Counter()
+    for copyset in set(placement.copysets.values()):
+        names = placement.list_receivers(copyset)
+        assert tuple(names[:3]) == copyset
+        assert [placement.sites[name] for name in names] == 3 * [
+            placement.sites[name] for name in copyset
+        ]
+        assert len({placement.hosts[name] for name in names}) == 9
+        counts.update(names[3:6])
+    assert max(counts.values()) <= min(2, process_count)

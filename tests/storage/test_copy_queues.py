@@ -17,7 +17,7 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef, StorageNode
 from hearthline.protocol.messages import Reveal
 from hearthline.protocol.parameters import Parameters
-from hearthline.storage import copy_queues, reveal_copies, timing
+from hearthline.storage import balancing, copy_queues, reveal_copies, timing
 from hearthline.storage.copy_queues import NodeBacklog, PeerQueue
 from hearthline.storage.replication import Replicator
 from hearthline.storage.reveal_copies import RevealCopier, RevealCopies
@@ -29,7 +29,8 @@ BLOB = BlobRef("0" * 64, 1000)
 @pytest.fixture
 def clock(monkeypatch):
     clock = SimpleNamespace(now_s=1000.0)
-    monkeypatch.setattr(copy_queues, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
+    for module in (balancing, copy_queues):
+        monkeypatch.setattr(module, "time", SimpleNamespace(monotonic=lambda: clock.now_s))
     return clock
 
 
@@ -96,10 +97,10 @@ async def test_peer_that_lags_alone_is_replaced_in_its_site(
 
 
 @pytest.mark.parametrize(
-    ("own_age_s", "elapsed_s", "expected"), [(0, 0, "b1"), (1, 0, "b0"), (0, 4, "b0")]
+    ("substitute_age_s", "elapsed_s", "expected"), [(0, 0, "b1"), (1.5, 0, "b0"), (0, 8, "b0")]
 )
 async def test_peer_that_reports_a_longer_backlog_gets_no_copies_for_a_while(
-    clock, own_age_s, elapsed_s, expected
+    clock, substitute_age_s, elapsed_s, expected
 ):
     async def send_request(name, *arguments, **options):
         return 2.0 * (name == "b0")
@@ -108,9 +109,8 @@ async def test_peer_that_reports_a_longer_backlog_gets_no_copies_for_a_while(
     copier._context.peers.send_request = send_request
     assert "b0" in await store_reveal(copier)
     clock.now_s += elapsed_s
-    with copier.backlog.track_operation("other reveal", own_age_s):
-        holders = await store_reveal(copier)
-    assert set(holders) == {"a0", expected, "c0"}
+    copier.balancer.record_backlog("b1", substitute_age_s)
+    assert set(await store_reveal(copier)) == {"a0", expected, "c0"}
 
 
 def test_unread_reveals_count_as_a_backlog(clock):

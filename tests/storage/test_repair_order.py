@@ -114,3 +114,23 @@ def test_new_model_is_compared_without_the_earlier_ones_until_a_fault_or_a_full_
         assert "second" in first_holders
 
     node.run_scenario(add_model)
+
+
+def test_only_last_copies_are_repaired_while_a_round_ends():
+    node, location = MockNode(), Location(BlobKind.UPDATE, 1)
+    node.context.status = Mock(phase=Phase.REVEAL, reveal_deadline_ms=10_000, final_round_number=0)
+    node.context.coordinator.get_pool_time_ms.return_value = 0
+    last, second = node.add_blob(location, []), node.add_blob(location, ["slow"])
+
+    async def scenario():
+        node.repairer.process_loss(LossNotice("second", location))
+        await asyncio.sleep(5)
+        compared_count = node.compared_count
+        await asyncio.sleep(60)
+        assert (last, second) == ({"slow", "second"}, {"slow"})
+        assert node.compared_count == compared_count and node.repairer.count_pending_repairs()
+        node.context.status.phase = Phase.FINAL
+        await asyncio.sleep(5)
+        assert second == {"slow", "second"}
+
+    node.run_scenario(scenario)

@@ -69,6 +69,7 @@ from hearthline.protocol.records import (
     StorageKeys,
     UpdateResult,
 )
+from hearthline.protocol.rounds.storage_health import StorageLags
 from hearthline.protocol.scoring.absences import Absence
 from hearthline.timing import LOG_CYCLE_S, RESEND_TIMEOUT_S
 
@@ -87,6 +88,7 @@ class Outcome(msgspec.Struct, frozen=True):
     time_ms: int | None = None  # the log's timestamp of an entry, other than an upload
     log_time_ms: tuple[int, int] | None = None  # at the answer: the pool time, and the log's uptime
     log_id: int | None = None  # of the log with those times; a restore changes it
+    storage_lags: StorageLags | None = None  # for a heartbeat with a `backlog_ms`
 
     def raise_refusal(self) -> None:
         """Raise `refusal`, if it is set."""

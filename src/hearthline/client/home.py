@@ -175,6 +175,7 @@ class HomeClient(HomeTransport):
             end_s,
             self.set_home,
             self._commit_receipt,
+            may_move=True,
         )
 
     async def run_upload(self, upload: RevealUpload) -> Signed[Receipt]:

@@ -49,7 +49,7 @@ class UploadState(msgspec.Struct, frozen=True):
 
 
 class UploadReport(msgspec.Struct, omit_defaults=True):
-    """One line of a response of `REPORTS_CONTENT_TYPE`. The last has `receipt` or `refusal`."""
+    """One line of a response of `REPORTS_CONTENT_TYPE`. The last has no `state`."""
 
     state: UploadState | None = None
     age_ms: int = 0  # since the node began to serve the request
@@ -57,6 +57,15 @@ class UploadReport(msgspec.Struct, omit_defaults=True):
     receipt: Signed[Receipt] | None = None
     refusal: Refusal | None = None
     stages_ms: dict[str, int] = {}  # instead of the header `Server-Timing`
+    next_node: str = ""  # with `may_move`: a less busy node, which should get the body instead
+
+
+class ReferralError(Exception):
+    """A node has not taken the body, and recommends the node `name`."""
+
+    def __init__(self, name: str) -> None:
+        super().__init__(name)
+        self.name = name
 
 
 @dataclass
@@ -220,6 +229,8 @@ class RevealSender(ABC):
                 if report.state is None:
                     self.stages_ms = report.stages_ms
                     await response.read()  # the connection is reusable only after the last chunk
+                    if report.next_node:
+                        raise ReferralError(report.next_node)
                     if report.refusal is not None:
                         raise RefusedError.from_refusal(report.refusal)
                     return msgspec.json.encode(report.receipt)

@@ -1,4 +1,4 @@
-"""Chooses the nodes for one reveal: the next one follows a fault, and never a queue."""
+"""Chooses the nodes for one reveal: the next one follows a fault, or one referral."""
 
 import asyncio
 import contextlib
@@ -18,14 +18,14 @@ from hearthline.client.failover import (
     cancel_task,
 )
 from hearthline.client.retries import compute_backoff_s
-from hearthline.client.reveal_sender import MAX_TRACE_LENGTH, RevealSender, Transfer
+from hearthline.client.reveal_sender import MAX_TRACE_LENGTH, ReferralError, RevealSender, Transfer
 from hearthline.client.storage_transport import StorageTransport
 from hearthline.client.timing import compute_timeout_scale
 from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
-from hearthline.timing import ABANDON_TIMEOUT_S, RESEND_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
 _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
 _MAX_INTERVAL_FACTOR = 5
@@ -46,7 +46,8 @@ class RevealUpload(RevealSender):
     """Sends `data` to the first of `names`, and to the next if that one would fail or be late.
 
     `names` defaults to all nodes in rendezvous order. Both times are on `time.monotonic()`.
-    `report_node` gets the node of each transfer that starts.
+    `report_node` gets the node of each transfer that starts. With `may_move`, a node that lags may
+    name another one, once, and before any byte has been sent.
     """
 
     def __init__(
@@ -59,11 +60,13 @@ class RevealUpload(RevealSender):
         deadline_s: float = math.inf,
         report_node: Callable[[str], None] = lambda name: None,
         commit_receipt: Signed[Receipt] | None = None,
+        may_move: bool = False,
     ) -> None:
         super().__init__(transport, message, data, send_by_s, deadline_s, commit_receipt)
         self.last_refusal: Refusal | None = None  # the latest that led to a retry
         self.receipt_node = ""  # the node that returned the receipt
         self._report_node = report_node
+        self._may_move = may_move
         self._names = deque(
             names
             or transport.health.sort_nodes(transport.placement.rank_nodes(message.body.digest))
@@ -107,7 +110,9 @@ class RevealUpload(RevealSender):
                     if (retry_count := self._transfer_count - _MAX_IMMEDIATE_TRANSFER_COUNT) > 0:
                         await asyncio.sleep(compute_backoff_s(retry_count))
                     self._start_transfer()
-                    self._monitor = monitor = asyncio.create_task(self._wait_for_replacement())
+                    is_first = self._transfer_count == 1 == len(self._transfers)
+                    wait = self._wait_for_first_fault if is_first else self._wait_for_replacement
+                    self._monitor = monitor = asyncio.create_task(wait())
         finally:
             cancel_task(monitor)
             for task in self._transfers:
@@ -130,8 +135,23 @@ class RevealUpload(RevealSender):
         may_resume = any(item.name == transfer.name and item.sent_size for item in self._history)
         if transfer.start_s <= self._deadline_s or "start_proof" in query:
             self._history.append(transfer)
-        task = asyncio.create_task(self._send_data(transfer, urlencode(query), may_resume))
+        task = asyncio.create_task(self._run_transfer(transfer, urlencode(query), may_resume))
         self._transfers[task] = transfer
+
+    async def _run_transfer(
+        self, transfer: Transfer, query: str, may_resume: bool
+    ) -> Signed[Receipt]:
+        """Raise `ReferralError` with the next node: the recommended one only if it answers."""
+        try:
+            return await self._send_data(transfer, query, may_resume)
+        except ReferralError as referral:
+            self._may_move, timeout_s = False, STALL_TIMEOUT_S + time.monotonic() - transfer.start_s
+            self._record_event(transfer.name, f"refers to {referral.name}")
+            with contextlib.suppress(*REQUEST_ERRORS):
+                async with asyncio.timeout(timeout_s):
+                    if (await self._fetch_state(referral.name)).is_connected:
+                        raise
+            raise ReferralError(transfer.name) from None
 
     def _build_query(self, name: str) -> dict[str, str]:
         """Return what the node `name` needs to credit the earlier transfers."""
@@ -143,13 +163,20 @@ class RevealUpload(RevealSender):
             item for item in self._history if item.start_proof and item.proof_s > oldest_s
         ]:
             query["start_proof"] = max(proven, key=lambda item: item.proof_s).start_proof
+        if self._may_move and not (proven or any(item.sent_size for item in self._history)):
+            query["may_move"] = "true"
         return query
 
     def _finish_transfer(self, task: asyncio.Task[Signed[Receipt]]) -> Signed[Receipt] | None:
-        name = self._transfers.pop(task).name
+        name = (transfer := self._transfers.pop(task)).name
         try:
             receipt, self.receipt_node = task.result(), name
             return receipt
+        except ReferralError as referral:  # not a fault, so the first node stays the second choice
+            self._transfer_count -= 1
+            self._names = deque(dict.fromkeys([referral.name, name, *self._names]))
+            with contextlib.suppress(ValueError):
+                self._history.remove(transfer)
         except RefusedError as error:
             if error.code in _CORRUPTION_CODES and self._corruption_count < _MAX_CORRUPTION_COUNT:
                 self._corruption_count += 1  # the bytes may have changed in transit

@@ -5,6 +5,7 @@ from typing import Annotated
 
 import msgspec
 from aiohttp import web
+from msgspec.structs import replace
 
 from hearthline.client.coordinator import Outcome
 from hearthline.client.wire import (
@@ -98,9 +99,14 @@ async def append_entries(
                 ErrorCode.UNAUTHORIZED,
                 f"the token of {principal} does not allow this {type(entry).__name__}",
             )
-    return await coordinator.submissions.append_entries(
+    outcomes = await coordinator.submissions.append_entries(
         message, RequestIdentity(log_id=parameters.log_id)
     )
+    if message and isinstance(last := message[-1], HeartbeatEntry) and last.backlog_ms:
+        machine = coordinator.replica.machine
+        lags = machine.pool.storage_health.describe_lags(machine.parameters.storage_timeout_ms)
+        outcomes[-1] = replace(outcomes[-1], storage_lags=lags)
+    return outcomes
 
 
 def _moves_storage(entry: StorageEntry | OperatorEntry) -> bool:

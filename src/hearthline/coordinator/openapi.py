@@ -109,6 +109,13 @@ _STORAGE_OPERATIONS = (
             "previous_node": Annotated[
                 str, Meta(description="A node that got the same reveal; its arrival time counts.")
             ],
+            "may_move": Annotated[
+                bool,
+                Meta(
+                    description="With `Expect: 100-continue`: a node that lags may answer with the"
+                    " line `{next_node}`. Send the reveal there, without `may_move`."
+                ),
+            ],
         },
         bytes,
         Signed[Reveal],

@@ -19,6 +19,7 @@ from hearthline.protocol.genesis import StorageNode
 ItemT = TypeVar("ItemT")
 
 COPYSET_SIZE = 3
+SUBSTITUTE_COUNT = 2  # for each member of a copyset; the others keep connections to them warm
 MIN_RELAY_FAN_OUT = 2
 
 # Per parent. Relays forward while they receive, so a level costs a round trip, and the whole tree
@@ -50,6 +51,28 @@ class Placement:
         members = list(copyset)
         substitutes = self.rank_nodes(hash_tagged("copyset", round_number, *members))
         return [name for name in dict.fromkeys(members + substitutes) if name in self.hosts]
+
+    def list_receivers(self, copyset: Iterable[str]) -> list[str]:
+        """Return the remaining members of `copyset`, and then their substitutes for new copies.
+
+        Those follow each member in a ring of its site, so a lost site loads all others equally.
+        """
+        members = [name for name in copyset if name in self.hosts]
+        names, hosts = list(members), {self.hosts[name] for name in members}
+        for member in members * SUBSTITUTE_COUNT:
+            ring = self._rings[self.sites[member]]
+            index = ring.index(member)
+            for name in ring[index:] + ring[:index]:
+                if self.hosts[name] not in hosts:
+                    names.append(name)
+                    hosts.add(self.hosts[name])
+                    break
+        return names
+
+    @cached_property
+    def _rings(self) -> dict[str, list[str]]:
+        groups = self._group_by_site(self.rank_nodes(hash_tagged("substitutes")))
+        return {site: list(names) for site, names in groups.items()}
 
     def select_by_index(self, index: int) -> list[str]:
         """Return one node of each site, so that consecutive indexes load the nodes equally."""

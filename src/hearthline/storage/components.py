@@ -37,6 +37,7 @@ class NodeComponents:
         self.relay = relay = BlobRelay(context)
         self.previews = previews = PreviewCache(context)
         self.copier = copier = RevealCopier(context, replicator, transfers)
+        self.heartbeats.balancer = copier.balancer
         self.reveals = RevealReceiver(context, copier, self.heartbeats, ingress, previews)
         self.orphans = OrphanMonitor(
             context,

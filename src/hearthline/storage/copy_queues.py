@@ -17,7 +17,6 @@ _HEDGE_FACTOR = 3
 _LAG_FACTOR = 2  # an overload that all nodes share moves no work
 _MAX_NORMAL_AGE_S = 1.0
 _PEER_SAMPLE_COUNT = 4
-_REPORT_LIFETIME_S = 3.0  # a peer that gets no copies sends no newer one
 
 
 class Backlog:
@@ -78,7 +77,6 @@ class PeerQueue:
         self._slots = asyncio.Semaphore(slot_count)
         self._waiting_requests: set[NodeRequest] = set()
         self._progress_s = 0.0
-        self._report = (0.0, 0.0)  # the age of the peer's own backlog, and until when that counts
 
     @property
     def admits_early_copy(self) -> bool:
@@ -89,15 +87,6 @@ class PeerQueue:
         """Return whether this peer is over `margin_s` further behind than one of `others`."""
         ages_s = [other.backlog.age_s for other in others if other is not self]
         return self.backlog.age_s > margin_s + _LAG_FACTOR * min(ages_s, default=0.0)
-
-    def record_report(self, age_s: float) -> None:
-        """Note the age of the peer's `NodeBacklog`."""
-        self._report = (age_s, time.monotonic() + _REPORT_LIFETIME_S)
-
-    def is_overloaded(self, own_age_s: float, margin_s: float) -> bool:
-        """Return whether the peer's own reveals wait over `margin_s` longer than this node's."""
-        age_s, end_s = self._report
-        return time.monotonic() < end_s and age_s > margin_s + _LAG_FACTOR * own_age_s
 
     @contextlib.asynccontextmanager
     async def acquire_slot(self, request: NodeRequest) -> AsyncIterator[None]:

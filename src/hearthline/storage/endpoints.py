@@ -43,7 +43,7 @@ from hearthline.storage.limits import ConcurrencyLimit, convert_token_refusal, w
 from hearthline.storage.link_probes import LINK_PROBE_PATH
 from hearthline.storage.orphans import RevealPath
 from hearthline.storage.probes import ProbeReceiver
-from hearthline.storage.progress import ProgressReporter
+from hearthline.storage.progress import ProgressReporter, encode_referral
 from hearthline.storage.repair import MAX_INVENTORY_LENGTH, InventoryRequest, LossNotice
 from hearthline.storage.restore import RestoreLimit, UpdateLocator, find_recorded_blob
 from hearthline.storage.reveal_copies import REVEAL_COPIES_PATH
@@ -213,6 +213,8 @@ class StorageServer:
     async def _put_reveal(self, request: web.Request) -> web.StreamResponse:
         message = _read_header_message(request, Signed[Reveal])
         query = service.read_parameters(request, RevealQuery)
+        if query.may_move and (name := self._node.reveals.choose_next_node(request, message)):
+            return encode_referral(name)
 
         async def receive_reveal() -> Signed[Receipt]:
             with convert_token_refusal():

@@ -7,12 +7,15 @@ import math
 import time
 from collections.abc import Iterator
 
+from msgspec.structs import replace
+
 from hearthline.client.coordinator import is_stale_request
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
 from hearthline.protocol.rounds.storage_health import compute_connection_timeout_ms
 from hearthline.storage.allowances import UploadTick
+from hearthline.storage.balancing import LoadBalancer
 from hearthline.storage.closing import TICK_INTERVAL_MS, Heartbeat, HeartbeatPlanner, Tick
 from hearthline.storage.context import NodeContext
 from hearthline.storage.timing import TRANSFER_POLL_S
@@ -30,6 +33,7 @@ class HeartbeatLogger:
         self.read_until_ms = math.inf  # bytes that arrived later may still wait in a socket
         self.link_bytes_per_s = math.inf  # of the faster probe, while those show a full downlink
         self.is_congested = False  # they do so although few valid bytes arrive
+        self.balancer: LoadBalancer | None = None  # heartbeats carry the backlogs for it
         self._context = context
         self._logged_s = -math.inf
         self._log_id: int | None = None  # of the log whose times the planner has
@@ -80,7 +84,12 @@ class HeartbeatLogger:
         """Run until cancelled."""
         while True:
             tick = self._read_tick()
+            backlog_ms = 0
+            if self.balancer and tick.phase is Phase.REVEAL:
+                backlog_ms = 1 + int(1000 * self.balancer.measure_backlog_s())
             if heartbeat := self.planner.process_tick(tick):
+                entry = replace(heartbeat.entry, backlog_ms=backlog_ms)
+                heartbeat = heartbeat._replace(entry=entry)
                 self._context.start_task(self._send_heartbeat(heartbeat, self._log_id))
             delay_ms, remaining_ms = TICK_INTERVAL_MS, tick.deadline_ms + 1 - tick.pool_ms
             if tick.phase in (Phase.COMMIT, Phase.REVEAL) and remaining_ms > -self._log_timeout_ms:
@@ -132,3 +141,5 @@ class HeartbeatLogger:
         self._logged_s = time.monotonic()
         self._log_id = outcome.log_id if self._log_id is None else self._log_id
         self.planner.process_acknowledgement(heartbeat, *outcome.log_time_ms)
+        if self.balancer and outcome.storage_lags:
+            self.balancer.record_lags(outcome.storage_lags)

@@ -59,6 +59,14 @@ class IdleTime:
         # A round that takes a second reveal window is stalled, and may be waiting for a repair.
         return now_ms > status.reveal_deadline_ms + self._context.parameters.reveal_window_ms
 
+    def is_round_ending(self) -> bool:
+        """Return whether the pool is busy with the last reveals, the merge or the new model."""
+        status, now_ms = self._context.status, self._context.coordinator.get_pool_time_ms()
+        if self.is_pool_idle():
+            return False
+        is_reveal = status.phase is Phase.REVEAL
+        return not is_reveal or now_ms > status.reveal_deadline_ms - 1000 * BULK_TIMEOUT_S
+
     async def wait_until_idle(self) -> None:
         """Return once `is_pool_idle`."""
         while not self.is_pool_idle():

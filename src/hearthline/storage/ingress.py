@@ -34,6 +34,7 @@ _STAMPS_PER_ITERATION = 256
 _RECEIVE_BUFFER_FACTOR = 2  # over the size of an update, for TLS and the overhead of packets
 _FULL_BUFFER_SHARE = 0.25  # of `SO_RCVBUF`, half of which is for the overhead of packets
 _LAST_DATA_RECV = slice(52, 56)  # of Linux's struct tcp_info
+_ROUND_TRIP_US = slice(68, 72)  # likewise
 
 
 class Chunk(NamedTuple):
@@ -191,7 +192,7 @@ class Ingress:
     async def _admit_body(self, request: web.Request, key: UploadKey) -> AsyncIterator[None]:
         """A sender of `Expect: 100-continue` waits for its turn, and its clock stops meanwhile."""
         allowances = self._heartbeats.planner.allowances
-        if hdrs.EXPECT not in request.headers or request.content.total_bytes:
+        if not is_asking_for_turn(request):
             yield
             return
         self._update_rate(sum(len(value) for _, value in request.raw_headers))
@@ -285,6 +286,16 @@ def is_buffer_full(request: web.Request, read_size: int = 0) -> bool:
     return False
 
 
+def is_asking_for_turn(request: web.Request) -> bool:
+    """Return whether the sender of `request` waits for `100 Continue` before it sends the body."""
+    return hdrs.EXPECT in request.headers and not request.content.total_bytes
+
+
+def get_round_trip_s(request: web.Request) -> float:
+    """Return the kernel's estimate for the connection of `request`, or 0."""
+    return _read_tcp_info(request, _ROUND_TRIP_US) / 10**6
+
+
 async def defer_continue(request: web.Request) -> None:
     """Handle `Expect: 100-continue` by leaving the answer to `Ingress.read_reveal`."""
 
@@ -296,10 +307,13 @@ def _get_batched_size(request: web.Request) -> int:
 
 def _get_data_age_s(request: web.Request) -> float:
     """Return a lower bound of the time since the connection of `request` last received data."""
+    return max(0, _read_tcp_info(request, _LAST_DATA_RECV) - timing.KERNEL_TICK_MS) / 1000
+
+
+def _read_tcp_info(request: web.Request, field_range: slice) -> int:
     connection = request.transport and request.transport.get_extra_info("socket")
     if sys.platform == "linux" and connection:
         with contextlib.suppress(OSError):  # the connection is closed
-            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _LAST_DATA_RECV.stop)
-            age_ms = int.from_bytes(info[_LAST_DATA_RECV], sys.byteorder)
-            return max(0, age_ms - timing.KERNEL_TICK_MS) / 1000
-    return 0.0
+            info = connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, field_range.stop)
+            return int.from_bytes(info[field_range], sys.byteorder)
+    return 0

@@ -24,6 +24,13 @@ _LATE_INTERVAL_SHARE = 0.25  # of the request's age, once no repetition of it co
 _HEADERS = {"Content-Type": REPORTS_CONTENT_TYPE, "X-Accel-Buffering": "no"}  # nginx must not wait
 
 
+def encode_referral(name: str) -> web.Response:
+    """Send a worker to the node `name`. The connection ends, since it still owes a body."""
+    body = msgspec.json.encode(UploadReport(next_node=name)) + b"\n"
+    (response := web.Response(body=body, headers=_HEADERS)).force_close()
+    return response
+
+
 class ProgressReporter:
     """Reports `get_state()` every `interval_s`, from the end of the body of `request` on."""
 

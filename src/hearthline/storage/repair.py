@@ -56,7 +56,8 @@ class Repairer:
     """Restores, moves and expires copies.
 
     Repairs wait for the idle time unless one more fault could destroy the last copy of a blob. Even
-    then, a backlog of reveals comes first. Named losses go first, and then the newest locations.
+    then, a backlog of reveals comes first, and while a round ends, only such last copies are
+    copied. Named losses go first, and then the newest locations.
     """
 
     def __init__(
@@ -74,6 +75,7 @@ class Repairer:
         self._is_repairing = False
         self._lost_locations: set[Location] = set()  # pending, and named by a notice
         self._deferred_locations: set[Location] = set()  # until their holders are not avoided
+        self._postponed_locations: set[Location] = set()  # pending, until the round has ended
         self._routine_locations: list[Location] = []  # that a full pass has yet to compare
         self._fault_count = 0
         # The permanent blobs that had all their copies since the last fault. Their number grows
@@ -178,7 +180,8 @@ class Repairer:
     async def _run_pass(self) -> bool:
         """Return whether each pending location was tried. A pause or a new fault ends the pass."""
         while self._replicator.incomplete_locations:
-            self.pending_locations.add(self._replicator.incomplete_locations.pop())
+            self.pending_locations.add(location := self._replicator.incomplete_locations.pop())
+            self._postponed_locations.discard(location)
             self._faulty_names.add(self._context.name)
         faulty_names, fault_count, are_all_copied = set(self._faulty_names), self._fault_count, True
         lost_locations, self._lost_locations = self._lost_locations, set()
@@ -187,7 +190,10 @@ class Repairer:
             if not self._may_copy() or self._fault_count != fault_count:
                 self._lost_locations |= lost_locations & self.pending_locations
                 return False
-            are_all_copied &= await self._repair_location(location)
+            if not self.idle_time.is_round_ending():
+                self._postponed_locations.clear()
+            is_postponed = location in self._postponed_locations
+            are_all_copied &= not is_postponed and await self._repair_location(location)
         if are_all_copied and not self._deferred_locations:
             self._faulty_names -= faulty_names
         return True
@@ -214,6 +220,7 @@ class Repairer:
     def _add_locations(self, locations: Collection[Location]) -> None:
         """Schedule `locations`, with the blobs that earlier passes found complete."""
         self.pending_locations.update(locations)
+        self._postponed_locations.difference_update(locations)
         if PERMANENT in locations:
             self._copied_digests = set()
 
@@ -271,7 +278,7 @@ class Repairer:
 
     async def _copy_blobs(self, location: Location, blobs: list[BlobRef]) -> bool:
         """An avoided holder gets a substitute, because its copies would delay all other repairs."""
-        context, peers = self._context, self._context.peers
+        context, peers, fault_count = self._context, self._context.peers, self._fault_count
         down_names, avoided_names = peers.health.down_names, peers.health.avoided_names
         source_count = COPYSET_SIZE if location.copyset else len(peers.urls)
         concurrency = max(1, _COPIES_PER_TARGET // source_count)
@@ -285,10 +292,14 @@ class Repairer:
                 blobs_by_node[name].append(blob)
             await asyncio.sleep(0)
         blobs_by_node.pop(context.name, None)
+        if is_round_ending := self.idle_time.is_round_ending():
+            blobs_by_node = await self._keep_last_copies(location, blobs_by_node)
 
         async def copy_to_node(name: str) -> bool:
             async def copy_blob(blob: BlobRef) -> bool:
                 if not self._may_copy() or peers.health.avoided_names != avoided_names:
+                    return False
+                if self.idle_time.is_round_ending() and not is_round_ending:
                     return False
                 is_archived = self.is_archived and await self.is_archived(blob, location)
                 if not is_archived and context.store.get_path(blob.digest) is not None:
@@ -306,7 +317,31 @@ class Repairer:
                     _logger.warning("cannot repair %s on %s: %s", location, name, reason)
                 return False
 
-        return await run_concurrently(copy_to_node, blobs_by_node, _MAX_CONCURRENT_TARGETS)
+        is_copied = await run_concurrently(copy_to_node, blobs_by_node, _MAX_CONCURRENT_TARGETS)
+        if not is_copied or self._fault_count != fault_count:
+            self._postponed_locations.discard(location)
+        return is_copied and not is_round_ending
+
+    async def _keep_last_copies(
+        self, location: Location, blobs_by_node: dict[str, list[BlobRef]]
+    ) -> dict[str, list[BlobRef]]:
+        """Return `blobs_by_node` without the blobs that any of these nodes has, and postpone those.
+
+        After the loss of a site, their repair would take all the capacity that the round needs.
+        """
+        copied_blobs: set[BlobRef] = set()
+
+        async def compare_blobs(name: str) -> None:
+            with contextlib.suppress(*REQUEST_ERRORS):
+                missing_blobs = await self._find_missing_blobs(name, location, blobs_by_node[name])
+                copied_blobs.update(set(blobs_by_node[name]).difference(missing_blobs))
+
+        await run_concurrently(compare_blobs, blobs_by_node, _MAX_CONCURRENT_TARGETS)
+        self._postponed_locations.add(location)
+        return {
+            name: [blob for blob in blobs if blob not in copied_blobs]
+            for name, blobs in blobs_by_node.items()
+        }
 
     async def _retain_last_copy(self, blob: BlobRef) -> None:
         """Make a cached copy of the published `blob` permanent if all its live holders lack one."""

@@ -128,7 +128,10 @@ class Replicator:
     ) -> list[str]:
         """`state` is only for the cache: it changes with the placement and the nodes' health."""
         peers = self._context.peers
-        names = peers.health.sort_nodes([*first_names, *self.rank_nodes(digest, location)])
+        names = self.rank_nodes(digest, location)
+        if location.kind is BlobKind.UPDATE:
+            names = [*peers.placement.list_receivers(location.copyset.split(",")), *names]
+        names = peers.health.sort_nodes([*first_names, *names])
         return peers.health.sort_nodes(peers.placement.spread_nodes(names))
 
     def compute_stall_timeout_s(self, blob: BlobRef) -> float:

@@ -24,6 +24,7 @@ from hearthline.protocol.entries import RevealEntry
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage import timing
+from hearthline.storage.balancing import LoadBalancer
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
 from hearthline.storage.copy_queues import (
@@ -45,7 +46,6 @@ MAX_BATCHED_SIZE = 2**17  # of an update
 _MAX_BATCH_LENGTH = 16
 _TRAILER_SIZE = 4096
 _MAX_BATCH_SIZE = _MAX_BATCH_LENGTH * (MAX_BATCHED_SIZE + _TRAILER_SIZE)
-_NORMAL_BACKLOG_COUNT = 10  # transfers of an update
 _LAG_MARGINS_UNTIL_DEADLINE = 4  # a substitute costs a repair, so an early copy can wait longer
 # With more than a peer's slots, one that stalls is noticed and replaced before it blocks the rest.
 _MAX_RUNNING_BATCHES = 3 * MAX_CONCURRENT_COPIES
@@ -98,6 +98,9 @@ class RevealCopier:
         self, context: NodeContext, replicator: Replicator, transfers: TransferQueue
     ) -> None:
         self.backlog = NodeBacklog(transfers.ingress.get_read_lag_s)  # of `RevealCopies`
+        self.balancer = LoadBalancer(
+            context, lambda: self.backlog.age_s, lambda: transfers.ingress.get_remaining_s()
+        )
         self.get_update_location = replicator.get_update_location
         self._context = context
         self._replicator = replicator
@@ -107,14 +110,9 @@ class RevealCopier:
         self._open_batch: _Batch | None = None  # which further small updates join
         self._latest_task: asyncio.Task[tuple[str, ...]] | None = None  # of small updates
 
-    @property
-    def normal_backlog_s(self) -> float:
-        """The age that a backlog reaches without overload: copies share the link, and pause."""
-        return _NORMAL_BACKLOG_COUNT * self._context.compute_transfer_s(self._context.update_size)
-
     def is_overloaded(self) -> bool:
         """Return whether reveals wait much longer than normal for their first copy."""
-        return self.backlog.age_s > self.normal_backlog_s + STALL_TIMEOUT_S
+        return self.backlog.age_s > self.balancer.normal_backlog_s + STALL_TIMEOUT_S
 
     def start_early_copies(
         self, copies: RevealCopies, file: PartialFile, blob: BlobRef, location: Location
@@ -265,7 +263,7 @@ class RevealCopier:
         return is_confirmed
 
     def _choose_nodes(self, blob: BlobRef, location: Location, first_names: list[str]) -> list[str]:
-        """Put the peers last that are overloaded, or slower than another of the first choice."""
+        """Replace the peers that are overloaded, or slower than another of the first choice."""
         context, replicator = self._context, self._replicator
         names = replicator.choose_nodes(blob, location, first_names)
         margin_s = min(
@@ -274,14 +272,11 @@ class RevealCopier:
         )
         margin_s = max(margin_s, replicator.compute_stall_timeout_s(blob))
         first_choice = set(names[: context.parameters.replica_count]) - {context.name}
-        queues, age_s = list(map(self._get_queue, first_choice)), self.backlog.age_s
-        last_names = context.peers.health.avoided_names | {
-            name
-            for name, queue in self._queues.items()
-            if queue.is_lagging(queues, margin_s)
-            or queue.is_overloaded(age_s, margin_s + self.normal_backlog_s)
-        }
-        return sorted(names, key=(last_names - set(first_names)).__contains__)
+        queues = list(map(self._get_queue, first_choice))
+        for name, queue in self._queues.items():
+            if queue.is_lagging(queues, margin_s):
+                self.balancer.record_backlog(name, queue.backlog.age_s)
+        return self.balancer.replace_peers(names, first_names)
 
     def _get_queue(self, name: str) -> PeerQueue:
         transfer_s = self._context.compute_transfer_s(self._context.update_size)
@@ -327,7 +322,7 @@ class RevealCopier:
             name, "PUT", route, float, headers=headers, data=generate_body()
         )
         self.backlog.peer_ages_s.append(age_s)
-        queue.record_report(age_s)
+        self.balancer.record_backlog(name, age_s)
 
 
 async def _wait_for_receipt(check_receipt: Callable[[], Awaitable[object]]) -> tuple[str, ...]:

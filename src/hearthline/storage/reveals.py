@@ -32,12 +32,13 @@ from hearthline.protocol.messages import Receipt, Reveal
 from hearthline.protocol.records import Phase, Status
 from hearthline.service.application import SERVER_TIMING
 from hearthline.storage import timing
+from hearthline.storage.allowances import MIN_DELAY_MS
 from hearthline.storage.bodies import check_body_size
 from hearthline.storage.context import NodeContext
 from hearthline.storage.description import PreviewCache
 from hearthline.storage.disk import WRITE_BUFFER_SIZE
 from hearthline.storage.heartbeat import HeartbeatLogger
-from hearthline.storage.ingress import Ingress
+from hearthline.storage.ingress import Ingress, get_round_trip_s, is_asking_for_turn
 from hearthline.storage.limits import ConcurrencyLimit
 from hearthline.storage.orphans import RevealKey, Stamp, fetch_stamps_ms, get_reveal_key
 from hearthline.storage.reveal_copies import MAX_BATCHED_SIZE, RevealCopier, RevealCopies
@@ -60,6 +61,7 @@ class RevealQuery(msgspec.Struct, frozen=True):
     previous_node: str = ""  # to which the worker has sent the same reveal, perhaps in time
     start_proof: str = ""  # the latest `UploadState.start_proof` of a node that has failed
     report_ms: Count | None = None  # the interval of `ProgressReporter`
+    may_move: bool = False  # the worker accepts `UploadReport.next_node` instead of its turn
 
 
 @dataclass(eq=False)
@@ -100,6 +102,16 @@ class RevealReceiver:
         self._incomplete = IncompleteUploads(context, self._allowances, MAX_INTERRUPTED_UPLOADS)
         self._forwarded_keys: set[RevealKey] = set()  # a worker can make its early copies fail
         self._stamped: dict[RevealKey, _StampedReveal] = {}
+
+    def choose_next_node(self, request: web.Request, message: Signed[Reveal]) -> str | None:
+        """Return a less busy node for `request`, unless the move would lose bytes or a credit."""
+        key = get_reveal_key(message)
+        has_begun = key in self._stamped or key in self._incomplete.uploads
+        if has_begun or not is_asking_for_turn(request):
+            return None
+        if self._heartbeats.read_clock_ms() - self._ingress.get_arrival_ms(request) >= MIN_DELAY_MS:
+            return None
+        return self._copier.balancer.choose_next_home(get_round_trip_s(request))
 
     async def receive_reveal(
         self, request: web.Request, message: Signed[Reveal], query: RevealQuery

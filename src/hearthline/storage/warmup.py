@@ -11,7 +11,7 @@ from hearthline import service
 from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.client.warmup import MAX_WARMUP_SIZE, PEER_WARMUP_PATH, Warmup, run_warmups
 from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
-from hearthline.protocol.placement import MIN_RELAY_FAN_OUT
+from hearthline.protocol.placement import MIN_RELAY_FAN_OUT, SUBSTITUTE_COUNT
 from hearthline.protocol.records import Phase
 from hearthline.storage.bodies import read_chunks
 from hearthline.storage.context import NodeContext
@@ -19,7 +19,7 @@ from hearthline.storage.copy_queues import MAX_CONCURRENT_COPIES
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.replication import Replicator
 
-_SUBSTITUTE_CONNECTION_COUNT = 5  # to the first substitute in each site
+_SUBSTITUTE_CONNECTION_COUNT = 3  # to each substitute
 _MAX_LINK_S = 0.6  # for the warm-ups of copies, with which the first reveals share the link
 _ZEROS = memoryview(bytes(CHUNK_SIZE))
 
@@ -88,7 +88,8 @@ class ConnectionWarmer:
         location = self._replicator.get_update_location(context.status.round_number)
         targets = self._replicator.list_targets(context.pool_id, location, [context.name])
         replica_count = context.parameters.replica_count
-        for index, name in enumerate(targets[: 2 * replica_count if replica_count > 1 else 1]):
+        target_count = (1 + SUBSTITUTE_COUNT) * replica_count if replica_count > 1 else 1
+        for index, name in enumerate(targets[:target_count]):
             count = MAX_CONCURRENT_COPIES if index < replica_count else _SUBSTITUTE_CONNECTION_COUNT
             warmups[name] = Warmup(name, count, is_for_uploads=True)
         warmups.pop(context.name, None)

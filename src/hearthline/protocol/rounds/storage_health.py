@@ -51,6 +51,13 @@ class HeartbeatState(msgspec.Struct):
     probed_ms: int = 0  # the start of the latest probe that showed that
 
 
+class StorageLags(msgspec.Struct, frozen=True):
+    """How far each storage node that is not down is behind, so that the others can spare it."""
+
+    backlogs_ms: dict[str, int]  # `HeartbeatEntry.backlog_ms`
+    silences_ms: dict[str, int]  # the age of the last heartbeat, if that of most others is far less
+
+
 class StorageHealth(msgspec.Struct, dict=True):
     """Heartbeats of the pool's storage nodes, by name."""
 
@@ -67,6 +74,11 @@ class StorageHealth(msgspec.Struct, dict=True):
     @cached_property
     def _hosts(self) -> dict[str, str]:
         return {name: node.host or name for name, node in self.nodes.items()}
+
+    @cached_property
+    def _backlogs_ms(self) -> dict[str, int]:
+        """Not part of the state: each heartbeat renews it."""
+        return {}
 
     def get_host(self, name: str) -> str:
         """Return the host of the node `name`."""
@@ -88,6 +100,7 @@ class StorageHealth(msgspec.Struct, dict=True):
             node.heartbeat_age_ms, node.heartbeat_ms, node.is_stopped = 0, now_ms, False
             node.drained_ms = max(node.drained_ms, min(entry.drained_ms, now_ms))
             node.lost_upload_count += entry.has_lost_uploads or bool(entry.interruptions)
+            self._backlogs_ms[entry.node] = entry.backlog_ms
 
     def process_stop(self, entry: StorageStopped) -> None:
         """Record that no seal needs to wait for the node while it is silent."""
@@ -108,6 +121,16 @@ class StorageHealth(msgspec.Struct, dict=True):
         ages_ms = sorted(node.heartbeat_age_ms for node in self.nodes.values())
         limit_ms = ages_ms[len(ages_ms) // 3] + timeout_ms // 3
         return {name for name, node in self.nodes.items() if node.heartbeat_age_ms > limit_ms}
+
+    def describe_lags(self, timeout_ms: int) -> StorageLags:
+        """Return the lags of the nodes whose last heartbeat is at most `timeout_ms` old."""
+        ages_ms = {name: node.heartbeat_age_ms for name, node in self.nodes.items()}
+        ages_ms = {name: age_ms for name, age_ms in ages_ms.items() if age_ms <= timeout_ms}
+        silent_names = self.get_silent_nodes(timeout_ms) if ages_ms else set()
+        return StorageLags(
+            {name: ms for name, ms in self._backlogs_ms.items() if ms and name in ages_ms},
+            {name: age_ms for name, age_ms in ages_ms.items() if name in silent_names},
+        )
 
     def get_undrained_nodes(self, deadline_ms: int) -> list[str]:
         """Return the nodes that have not reported on all messages that arrived by `deadline_ms`."""
