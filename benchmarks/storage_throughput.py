@@ -9,6 +9,7 @@ warm-up. The defaults are the reads of an unscreened update.
 
 import argparse
 import asyncio
+import contextlib
 import http.client
 import os
 import ssl
@@ -90,10 +91,11 @@ class Client:
 
 
 async def measure_phases(directory, options):
-    value_count, client_count = (
+    value_count, receiver_count = (
         int(options.update_mb * 500_000),
-        options.processes * options.clients,
+        options.receivers or options.processes,
     )
+    client_count = receiver_count * options.clients
     phase_length = client_count * options.reveals
 
     def start_storage(processes, name):
@@ -131,7 +133,7 @@ async def measure_phases(directory, options):
             return blobs
 
         context = ssl.create_default_context(cafile=cluster.pool.config.ca_file)
-        nodes = cluster.pool.config.storage * options.clients
+        nodes = cluster.pool.config.storage[:receiver_count] * options.clients
         clients = [Client(node.listen, context, prefix, options.keep_alive) for node in nodes]
         processes = [psutil.Process(cluster.processes.get_pid(name)) for name in cluster.names]
         processes += [child for process in processes for child in process.children()]
@@ -139,27 +141,26 @@ async def measure_phases(directory, options):
             os.sched_setaffinity(thread.id, sorted(os.sched_getaffinity(0))[: options.cores])
         jobs = ((index, item, list_read_blobs(index)) for index, item in enumerate(submissions))
 
-        def measure_cpu_s():
-            """Return the CPU time of the processes, and that of their event loops."""
-            loops = [
-                item
-                for process in processes
-                for item in process.threads()
-                if item.id == process.pid
-            ]
-            total_s = sum(sum(item.cpu_times()[:2]) for item in processes)
-            return np.array([total_s, sum(item.user_time + item.system_time for item in loops)])
+        def measure_usage():
+            """Return the CPU ms of the processes and of their event loops, and context switches."""
+            usage = np.zeros(3)
+            for process in processes:
+                for thread in process.threads():
+                    with contextlib.suppress(FileNotFoundError):  # the thread has exited
+                        text = Path(f"/proc/{process.pid}/task/{thread.id}/schedstat").read_text()
+                        cpu_ns, _, switch_count = map(int, text.split())
+                        cpu_ms = cpu_ns / 1e6
+                        usage += (cpu_ms, cpu_ms * (thread.id == process.pid), switch_count)
+            return usage
 
         def run_phase():
             batches = [[next(jobs) for _ in range(options.reveals)] for _ in clients]
-            start_s, cpu_s = time.monotonic(), -measure_cpu_s()
+            start_s, usage = time.monotonic(), -measure_usage()
             with ThreadPoolExecutor(client_count) as executor:
                 list(executor.map(Client.run_jobs, clients, batches))
             duration_s = time.monotonic() - start_s
-            cpu_s += measure_cpu_s()
-            for path in directory.glob("nodes/*/blobs-v1/[su]*/*"):
-                path.unlink()
-            return *(1000 * cpu_s / phase_length), phase_length * options.update_mb / duration_s
+            usage += measure_usage()
+            return *(usage / phase_length), phase_length * options.update_mb / duration_s
 
         return [await asyncio.to_thread(run_phase) for _ in range(options.phases + 1)][1:]
 
@@ -169,6 +170,7 @@ def main():
     parser.add_argument("directory", help="a directory for the nodes' data")
     parser.add_argument("--update-mb", type=float, default=2.2)
     parser.add_argument("--processes", type=int, default=3)
+    parser.add_argument("--receivers", type=int, help="processes that get reveals; default: all")
     parser.add_argument("--cores", type=int, help="that the processes share; default: all")
     parser.add_argument("--copies", type=int, default=3)
     parser.add_argument("--readers", type=int, default=1, help="of each whole update")
@@ -176,13 +178,13 @@ def main():
     parser.add_argument("--plain", action="store_true", help="updates are not packed")
     parser.add_argument("--keep-alive", action="store_true", help="reveals need no handshake")
     parser.add_argument("--screened", action="store_true", help="previews are rounded, not folded")
-    parser.add_argument("--clients", type=int, default=2, help="per process")
+    parser.add_argument("--clients", type=int, default=2, help="per receiver")
     parser.add_argument("--reveals", type=int, default=8, help="per client and phase")
     parser.add_argument("--phases", type=int, default=5)
     options = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=options.directory) as directory:
         phases = asyncio.run(measure_phases(Path(directory).resolve(), options))
-    units = ["CPU ms per reveal", "of them on event loops", "MB/s"]
+    units = ["CPU ms per reveal", "of them on event loops", "context switches per reveal", "MB/s"]
     for values, unit in zip(zip(*phases, strict=True), units, strict=True):
         print(f"{statistics.median(values):.1f} {unit} ({min(values):.0f}-{max(values):.0f})")
 
