@@ -12,10 +12,12 @@ import asyncio
 import contextlib
 import http.client
 import os
+import re
 import ssl
 import statistics
 import tempfile
 import time
+from collections import Counter
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -62,6 +64,7 @@ class Client:
     def __init__(self, address, context, prefix, keeps_connection):
         self._address, self._context, self._prefix = address, context, prefix
         self._keeps_connection = keeps_connection
+        self.stages_ms = Counter()  # summed over its reveals
         self._reader = http.client.HTTPSConnection(address, timeout=60, context=context)
 
     def run_jobs(self, jobs):
@@ -80,6 +83,8 @@ class Client:
             response = uploader.getresponse()
             body = response.read()
             assert response.status == 200, body
+            for name, text in re.findall(r"(\w+);dur=(\d+)", response.headers["Server-Timing"]):
+                self.stages_ms[name] += int(text)
             if not self._keeps_connection:
                 uploader.close()
             for blob in blobs:
@@ -162,7 +167,11 @@ async def measure_phases(directory, options):
             usage += measure_usage()
             return *(usage / phase_length), phase_length * options.update_mb / duration_s
 
-        return [await asyncio.to_thread(run_phase) for _ in range(options.phases + 1)][1:]
+        phases = [await asyncio.to_thread(run_phase) for _ in range(options.phases + 1)]
+        stages_ms = sum((client.stages_ms for client in clients), Counter())
+        count = phase_length * len(phases)
+        print("mean ms:", ", ".join(f"{name} {ms / count:.0f}" for name, ms in stages_ms.items()))
+        return phases[1:]
 
 
 def main():
