@@ -93,8 +93,7 @@ class UpdateDescriber:
                 file.seek(self._size)
                 while data := file.read(min(WRITE_BUFFER_SIZE, offset - self._size)):
                     self._add_chunk(data)
-        for chunk in chunks:
-            self._add_chunk(chunk)
+        self._add_chunk(b"".join(chunks))  # each call of a kernel hands over the GIL
         if self._size == self._reveal.size and self._results is None:
             self._results = self._builder.compute_results()
             if self._encoder is not None:
@@ -144,7 +143,7 @@ class UpdateDescriber:
     def _add_values(self, values: NDArray[np.int16]) -> None:
         self._builder.add_values(values)
         if (encoder := self._encoder) is not None:
-            self._preview_parts.append(encoder.encode_chunk(values))
+            self._preview_parts.append(encoder.encode_chunks(values))
 
 
 class PreviewCache:

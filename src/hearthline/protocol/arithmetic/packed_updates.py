@@ -73,24 +73,41 @@ def _pack_block(values: NDArray[np.int16]) -> bytes:
     return b"".join([widths.data, values.astype(np.uint8).data, planes.data])
 
 
-def _unpack_block(data: Buffer, offset: int, values: NDArray[np.int16]) -> int | None:
-    """Fill `values` from the block at `offset` and return its end; None if `data` ends earlier."""
-    length = len(values) + -len(values) % _PADDING_LENGTH
-    planes_offset = offset + length // _GROUP_LENGTH + length
-    if len(data) < planes_offset:
-        return None
-    widths = np.frombuffer(data, np.uint8, length // _GROUP_LENGTH, offset)
-    if not 1 <= widths.min() <= widths.max() <= _MAX_WIDTH:
+@compile_kernel([(_UINT8S, types.int64, types.int16[::1])])
+def _unpack_blocks(
+    data: NDArray[np.uint8], offset: int, values: NDArray[np.int16]
+) -> tuple[int, int]:
+    """Fill `values` from the complete blocks at `offset`. Return the value count and their end.
+
+    The count is -1 after an invalid width.
+    """
+    for start in range(0, len(values), CHUNK_LENGTH):
+        block = values[start : start + CHUNK_LENGTH]
+        length = len(block) + -len(block) % _PADDING_LENGTH
+        planes_offset = offset + length // _GROUP_LENGTH + length
+        if len(data) < planes_offset:
+            return start, offset
+        widths = data[offset : planes_offset - length]
+        if not 1 <= widths.min() <= widths.max() <= _MAX_WIDTH:
+            return -1, offset
+        end = planes_offset + 8 * int(widths.sum())
+        if len(data) < end:
+            return start, offset
+        planes = data[planes_offset:end].view(np.uint64)
+        _unpack_values(widths, data[planes_offset - length : planes_offset], planes, block)
+        offset = end
+    return len(values), offset
+
+
+def _unpack_prefix(data: Buffer, offset: int, max_count: int) -> tuple[NDArray[np.int16], int]:
+    """Return at most `max_count` values of the complete blocks at `offset`, and their end."""
+    block_count = len(data) // CHUNK_LENGTH + 1  # each value takes over a byte
+    values = np.empty(min(max_count, block_count * CHUNK_LENGTH), np.int16)
+    count, end = _unpack_blocks(np.frombuffer(data, np.uint8), offset, values)
+    if count < 0:
         message = f"the packed update has a width outside 1 to {_MAX_WIDTH}"
         raise RefusedError(ErrorCode.MALFORMED, message)
-    plane_count = int(widths.sum())
-    if len(data) < (end := planes_offset + 8 * plane_count):
-        return None
-    low_bytes = np.frombuffer(data, np.uint8, length, planes_offset - length)
-    _unpack_values(
-        widths, low_bytes, np.frombuffer(data, "<u8", plane_count, planes_offset), values
-    )
-    return end
+    return values[:count], end
 
 
 def _build_size_error() -> RefusedError:
@@ -120,36 +137,31 @@ def unpack_update(
     value_count: int, sequence_count: int, data: Buffer
 ) -> tuple[NDArray[np.int16], NDArray[np.int32]]:
     """Return the values and the row gains in the untrusted packed file `data`."""
-    values, offset = np.empty(value_count, np.int16), len(PACKED_UPDATE_HEADER)
-    for start in range(0, value_count, CHUNK_LENGTH):
-        if (end := _unpack_block(data, offset, values[start : start + CHUNK_LENGTH])) is None:
-            raise _build_size_error()
-        offset = end
-    if offset + 4 * sequence_count != len(data):
+    values, offset = _unpack_prefix(data, len(PACKED_UPDATE_HEADER), value_count)
+    if len(values) < value_count or offset + 4 * sequence_count != len(data):
         raise _build_size_error()
     return values, np.frombuffer(data, "<i4", sequence_count, offset)
 
 
 class PackedUpdateParser:
-    """Passes the values of a file whose row gains begin at `end_offset` to `add_block`."""
+    """Passes the values of a file whose row gains begin at `end_offset` to `add_blocks`."""
 
     def __init__(
-        self, value_count: int, end_offset: int, add_block: Callable[[NDArray[np.int16]], None]
+        self, value_count: int, end_offset: int, add_blocks: Callable[[NDArray[np.int16]], None]
     ) -> None:
         self._remaining_count, self._remaining_size = value_count, end_offset
-        self._add_block = add_block
+        self._add_blocks = add_blocks
         self._buffer = bytearray()
         self._offset = len(PACKED_UPDATE_HEADER)  # of the next block in the buffer
 
     def parse_chunk(self, chunk: bytes) -> None:
         """Consume the next `chunk` of the file, whose header the caller checks."""
-        self._buffer += (data := memoryview(chunk)[: self._remaining_size])
+        data = memoryview(chunk)[: self._remaining_size]
         self._remaining_size -= len(data)
-        while self._remaining_count:
-            values = np.empty(min(CHUNK_LENGTH, self._remaining_count), np.int16)
-            if (end := _unpack_block(self._buffer, self._offset, values)) is None:
-                break
-            self._add_block(values)
+        self._buffer += data
+        values, end = _unpack_prefix(self._buffer, self._offset, self._remaining_count)
+        if len(values):
+            self._add_blocks(values)
             self._buffer, self._offset = self._buffer[end:], 0
             self._remaining_count -= len(values)
         if bool(self._remaining_count) != bool(self._remaining_size) or (

@@ -30,8 +30,9 @@ from hearthline.protocol.sampling import draw_integers
 Integers = NDArray[np.signedinteger[Any]]
 
 _MAX_CODE = 7  # in magnitude
-# All updates of a round share the random inputs. Each cache holds 4 MiB.
-_CACHED_NOISE_COUNT, _CACHED_FOLD_COUNT = 16, 128
+_CACHED_NOISE_COUNT = 16  # 4 MiB, which all updates of a round share
+# The eight bits of each byte, highest first, as the bytes of a word.
+_BIT_WORDS = np.unpackbits(np.arange(256, dtype=np.uint8)).view(np.uint64)
 _UINT8S, _INT16S, _INT32S = map(build_input_type, (types.uint8, types.int16, types.int32))
 
 
@@ -100,29 +101,42 @@ def _fold_values(values: Integers, signs: NDArray[np.uint8], offset: int, totals
     return int(squared_norm)
 
 
+@compile_kernel(
+    [(_INT16S, build_input_type(types.uint8, 2), build_input_type(types.int64), types.int32[::1])]
+)
+def _fold_chunks(
+    values: Integers, sign_bits: NDArray[np.uint8], offsets: Integers, totals: Integers
+) -> int:
+    """Call `_fold_values` for each chunk, with its row of `sign_bits` and its offset."""
+    squared_norm, words = 0, np.empty(CHUNK_LENGTH // 8, np.uint64)
+    for chunk_index, start in enumerate(range(0, len(values), CHUNK_LENGTH)):
+        for index in range(len(words)):
+            words[index] = _BIT_WORDS[sign_bits[chunk_index, index]]
+        chunk = values[start : start + CHUNK_LENGTH]
+        squared_norm += _fold_values(chunk, words.view(np.uint8), offsets[chunk_index], totals)
+    return squared_norm
+
+
 @lru_cache(_CACHED_NOISE_COUNT)
 def _draw_noise(seed: Seed, start: int) -> NDArray[np.uint8]:
     return np.frombuffer(expand_seed(seed, CHUNK_LENGTH, "preview", start), np.uint8)
 
 
-@lru_cache(_CACHED_FOLD_COUNT)
-def _draw_fold(seed: Seed, start: int, length: int) -> tuple[NDArray[np.uint8], int]:
-    """Return the sign bits and offset of the chunk at `start`. Each row has its own rotation."""
-    bits = np.frombuffer(expand_seed(seed, CHUNK_LENGTH // 8, "fold-signs", start), np.uint8)
-    rotation = int(draw_integers(seed, 1, length, "fold", start // length)[0])
-    return bits, (start + rotation) % length
-
-
-def _fold_chunk(seed: Seed, start: int, values: NDArray[np.int16], totals: Integers) -> int:
-    bits, offset = _draw_fold(seed, start, len(totals))
-    return _fold_values(values, np.unpackbits(bits), offset, totals)
+@lru_cache(2)
+def _draw_folds(seed: Seed, value_count: int) -> tuple[NDArray[np.uint8], NDArray[np.int64]]:
+    """Return the sign bits and the offset of each chunk. Each row has its own rotation."""
+    length = count_preview_values(PreviewFormat.FOLDED, value_count)
+    starts = range(0, value_count, CHUNK_LENGTH)
+    bits = b"".join(expand_seed(seed, CHUNK_LENGTH // 8, "fold-signs", start) for start in starts)
+    rotations = [draw_integers(seed, 1, length, "fold", start // length)[0] for start in starts]
+    offsets = (np.array(starts, np.int64) + np.array(rotations, np.int64)) % length
+    return np.frombuffer(bits, np.uint8).reshape(-1, CHUNK_LENGTH // 8), offsets
 
 
 def fold_vector(seed: Seed, values: NDArray[np.int16]) -> NDArray[np.int32]:
     """Return the count sketch of `values`, which a folded preview holds rounded."""
     totals = np.zeros(count_preview_values(PreviewFormat.FOLDED, len(values)), np.int32)
-    for start in range(0, len(values), CHUNK_LENGTH):
-        _fold_chunk(seed, start, values[start : start + CHUNK_LENGTH], totals)
+    _fold_chunks(values, *_draw_folds(seed, len(values)), totals)
     return totals
 
 
@@ -130,38 +144,44 @@ class PreviewEncoder:
     """Returns the consecutive parts of an update's preview."""
 
     def __init__(self, seed: Seed, preview_format: PreviewFormat, value_count: int) -> None:
-        self._seed = seed
+        self._seed, self._value_count = seed, value_count
         length = count_preview_values(preview_format, value_count)
         self._totals = (
             np.zeros(length, np.int32) if preview_format is PreviewFormat.FOLDED else None
         )
         self._start = self._squared_norm = 0
 
-    def encode_chunk(self, values: NDArray[np.int16]) -> bytes:
-        """Encode the next `CHUNK_LENGTH` values, or fewer at the end. The result may be empty."""
+    def encode_chunks(self, values: NDArray[np.int16]) -> bytes:
+        """Encode the next multiple of `CHUNK_LENGTH` values, or the rest. May return no bytes."""
+        if len(values) > self._value_count - self._start:
+            raise ValueError(f"the update has more than {self._value_count} values")
         if self._totals is None:
-            data, squared_norm = self._round_chunk(values, self._start)
+            data, squared_norm = self._round_chunks(values, self._start)
         else:
-            data, squared_norm = b"", _fold_chunk(self._seed, self._start, values, self._totals)
-        self._start += CHUNK_LENGTH
+            bits, offsets = _draw_folds(self._seed, self._value_count)
+            index, data = self._start // CHUNK_LENGTH, b""
+            squared_norm = _fold_chunks(values, bits[index:], offsets[index:], self._totals)
+        self._start += len(values)
         self._squared_norm += squared_norm
         return data
 
     def encode_trailer(self, row_gains: bytes) -> bytes:
         """Return the last part, which ends with `row_gains` and the norm."""
-        parts = []
-        if self._totals is not None:
-            for start in range(0, len(self._totals), CHUNK_LENGTH):
-                parts.append(self._round_chunk(self._totals[start:][:CHUNK_LENGTH], start)[0])
-        return b"".join([*parts, row_gains, isqrt(self._squared_norm).to_bytes(8, "little")])
+        data = b"" if self._totals is None else self._round_chunks(self._totals, 0)[0]
+        return b"".join([data, row_gains, isqrt(self._squared_norm).to_bytes(8, "little")])
 
-    def _round_chunk(self, values: Integers, start: int) -> tuple[bytes, int]:
-        if padding := -len(values) % (2 * GROUP_LENGTH):
-            values = np.pad(values, (0, padding))
-        scales = np.empty(len(values) // GROUP_LENGTH, values.dtype)
-        codes = np.zeros(len(values) // 2, np.uint8)
-        squared_norm = _round_values(values, _draw_noise(self._seed, start), scales, codes)
-        return b"".join([scales.data, codes.data]), squared_norm
+    def _round_chunks(self, values: Integers, start: int) -> tuple[bytes, int]:
+        parts, squared_norm = [], 0
+        for index in range(0, len(values), CHUNK_LENGTH):
+            chunk = values[index : index + CHUNK_LENGTH]
+            if padding := -len(chunk) % (2 * GROUP_LENGTH):
+                chunk = np.pad(chunk, (0, padding))
+            scales = np.empty(len(chunk) // GROUP_LENGTH, chunk.dtype)
+            codes = np.frombuffer(bytearray(len(chunk) // 2), np.uint8)  # `zeros` releases the GIL
+            noise = _draw_noise(self._seed, start + index)
+            squared_norm += _round_values(chunk, noise, scales, codes)
+            parts += [scales.data, codes.data]
+        return b"".join(parts), squared_norm
 
 
 def create_preview_encoder(
@@ -180,9 +200,7 @@ def encode_preview(
 ) -> bytes:
     """Return the preview of an update that is in memory."""
     encoder = PreviewEncoder(seed, preview_format, len(values))
-    starts = range(0, len(values), CHUNK_LENGTH)
-    parts = [encoder.encode_chunk(values[start : start + CHUNK_LENGTH]) for start in starts]
-    return b"".join([*parts, encoder.encode_trailer(row_gains.tobytes())])
+    return encoder.encode_chunks(values) + encoder.encode_trailer(row_gains.tobytes())
 
 
 def derive_measured_file(

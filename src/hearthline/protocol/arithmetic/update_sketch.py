@@ -1,6 +1,6 @@
-"""The checksum and the sketch of an int16 vector, from one integer kernel that releases the GIL.
+"""The checksum and the sketch of an int16 vector, from integer kernels that release the GIL.
 
-The results equal those of `sketch`. Importing this module compiles the kernel, or loads it from
+The results equal those of `sketch`. Importing this module compiles the kernels, or loads them from
 numba's cache.
 """
 
@@ -25,6 +25,7 @@ _DIGIT_BITS = 7
 _SEGMENT_LENGTH = 512
 _DIGIT_SHIFTS = np.arange(0, sketch.LIMB_BITS, _DIGIT_BITS)
 _SEGMENTS = build_input_type(types.int16, 3)  # by row, segment and index
+_INT64_ROWS = build_input_type(types.int64, 2)
 _SEGMENTS_SHAPE = (-1, ROW_LENGTH // _SEGMENT_LENGTH, _SEGMENT_LENGTH)
 
 
@@ -49,17 +50,46 @@ def _multiply_segments(typing_context: Any, left: Any, right: Any) -> Any:
     return types.int32(left, right), generate_code
 
 
-@compile_kernel([(_SEGMENTS, _SEGMENTS)])
-def _multiply_rows(rows: NDArray[np.int16], factors: NDArray[np.int16]) -> NDArray[np.int64]:
-    """Return the inner product of each of `rows` with each of `factors`."""
-    products = np.zeros((len(rows), len(factors)), np.int64)
+@compile_kernel([(_SEGMENTS, _SEGMENTS, types.int64[:, ::1])])
+def _add_products(
+    rows: NDArray[np.int16], factors: NDArray[np.int16], products: NDArray[np.int64]
+) -> None:
     for segment_index in range(rows.shape[1]):  # outermost, so that its factors stay in the cache
         for row_index in range(len(rows)):
             for factor_index in range(len(factors)):
                 products[row_index, factor_index] += _multiply_segments(  # type: ignore[call-arg]
                     rows[row_index, segment_index], factors[factor_index, segment_index]
                 )
+
+
+@compile_kernel([(build_input_type(types.int16), _SEGMENTS)])
+def _multiply_rows(values: NDArray[np.int16], factors: NDArray[np.int16]) -> NDArray[np.int64]:
+    """Return the inner product of each row of the zero-padded `values` with each of `factors`."""
+    row_count, remainder = divmod(len(values), ROW_LENGTH)
+    products = np.zeros((row_count + (remainder > 0), len(factors)), np.int64)
+    _add_products(values[: row_count * ROW_LENGTH].reshape(_SEGMENTS_SHAPE), factors, products)
+    if remainder:
+        last_row = np.zeros(ROW_LENGTH, np.int16)
+        for index in range(remainder):
+            last_row[index] = values[row_count * ROW_LENGTH + index]
+        _add_products(last_row.reshape(_SEGMENTS_SHAPE), factors, products[row_count:])
     return products
+
+
+@compile_kernel([(_INT64_ROWS, _INT64_ROWS)])
+def _combine_products(
+    products: NDArray[np.int64], sketch_rows: NDArray[np.int64]
+) -> tuple[NDArray[np.int64], NDArray[np.int64]]:
+    """Return the sketch, and the product of each row with both limbs of the checksum's columns."""
+    totals, limbs = np.zeros(SKETCH_VALUE_COUNT, np.int64), np.zeros((2, len(products)), np.int64)
+    for row_index in range(len(products)):
+        for index in range(SKETCH_VALUE_COUNT):
+            totals[index] += products[row_index, index] * sketch_rows[row_index, index]
+        for index in range(2 * len(_DIGIT_SHIFTS)):
+            limb_index, digit_index = divmod(index, len(_DIGIT_SHIFTS))
+            digit_product = products[row_index, SKETCH_VALUE_COUNT + index]
+            limbs[limb_index, row_index] += digit_product << _DIGIT_SHIFTS[digit_index]
+    return totals, limbs
 
 
 @lru_cache(2)
@@ -88,23 +118,20 @@ class ChecksumAndSketchBuilder:
 
     def __init__(self, checksum_seed: Seed, sketch_seed: Seed) -> None:
         self._seeds = (checksum_seed, sketch_seed)
-        self._products: list[NDArray[np.int64]] = []
+        self._products = bytearray()  # NumPy would release the GIL to concatenate them
 
     def add_values(self, values: NDArray[np.int16]) -> None:
         """Add the next `values`. Only the last may have a length that is no multiple of a block."""
-        if padding := -len(values) % ROW_LENGTH:
-            values = np.concatenate([values, np.zeros(padding, np.int16)])
-        rows = values.reshape(_SEGMENTS_SHAPE)
-        self._products.append(_multiply_rows(rows, _draw_columns(*self._seeds)))
+        products = _multiply_rows(np.ascontiguousarray(values), _draw_columns(*self._seeds))
+        self._products += products.tobytes()
 
     def compute_results(self) -> tuple[int, bytes]:
         """Return the checksum and the sketch."""
-        products = np.concatenate(self._products)
+        products = np.frombuffer(self._products, np.int64)
+        products = products.reshape(-1, len(_draw_columns(*self._seeds)))
         block_count = -(-len(products) * ROW_LENGTH // BLOCK_LENGTH)
         checksum_rows, sketch_rows = _draw_rows(*self._seeds, block_count)
-        totals = (products[:, :SKETCH_VALUE_COUNT] * sketch_rows[: len(products)]).sum(axis=0)
-        digits = products[:, SKETCH_VALUE_COUNT:].reshape(len(products), 2, -1)
-        limb_products = (digits << _DIGIT_SHIFTS).sum(axis=2).T.tolist()
-        low, high = (sum(map(operator.mul, checksum_rows, column)) for column in limb_products)
+        totals, limbs = _combine_products(products, sketch_rows)
+        low, high = (sum(map(operator.mul, checksum_rows, column)) for column in limbs.tolist())
         checksum = (low + (high << sketch.LIMB_BITS)) % sketch.CHECKSUM_MODULUS
         return checksum, totals.astype("<i8").tobytes()
