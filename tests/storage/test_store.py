@@ -14,6 +14,7 @@ from hearthline.protocol.arithmetic.sketch import BLOCK_LENGTH
 from hearthline.protocol.crypto import compute_digest
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.storage.bodies import VectorParser
+from hearthline.storage.disk import MAX_DEFERRED_FILES, WRITE_BUFFER_SIZE
 from hearthline.storage.store import PERMANENT, BlobKind, BlobStore, Location
 from tests.support.storage_cluster import wait_until
 
@@ -198,3 +199,34 @@ async def test_verification_of_an_fsynced_file_reads_the_device(tmp_path, monkey
 
     monkeypatch.setattr(os, "posix_fadvise", expose_corrupt_sector)
     assert not await store.verify_blob(blob.digest)
+
+
+@pytest.mark.parametrize(("chunk_count", "write_count"), [(3, 1), (5, 3)])
+async def test_file_that_fits_both_buffers_gets_one_write(tmp_path, chunk_count, write_count):
+    store, chunk, writes = open_store(tmp_path), os.urandom(WRITE_BUFFER_SIZE // 2), Mock()
+    with store.disk.create_partial_file(chunk_count * len(chunk)) as file:
+        file.consume_chunks = writes
+        for _ in range(chunk_count):
+            file.append(chunk)
+            await file.drain()
+        blob = await store.add_file(file, ROUND_1)
+    assert store.get_path(blob.digest).read_bytes() == chunk * chunk_count
+    assert writes.call_count == write_count
+
+
+async def test_only_a_limited_number_of_files_defer_their_write(tmp_path):
+    disk, chunk = open_store(tmp_path).disk, bytes(WRITE_BUFFER_SIZE)
+
+    async def start_file():
+        file = disk.create_partial_file(len(chunk) + 1)
+        file.append(chunk)
+        await file.drain()
+        return file
+
+    *deferred_files, last_file = [await start_file() for _ in range(MAX_DEFERRED_FILES + 1)]
+    assert all(file.get_unwritten_bytes() for file in deferred_files)
+    assert last_file.get_unwritten_bytes() is None
+    deferred_files[0].discard()
+    await deferred_files[1].flush()
+    is_deferred = [bool((await start_file()).get_unwritten_bytes()) for _ in range(3)]
+    assert is_deferred == [True, True, False]

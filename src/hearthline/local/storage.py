@@ -16,6 +16,9 @@ from hearthline.storage.node import run_storage
 
 # After each system call and each kernel, a thread waits this long for the GIL of a busy event loop.
 _SWITCH_INTERVAL_S = 0.0005
+# glibc reuses freed buffers up to the size of the largest mapping that the process has freed. It
+# returns larger ones to the kernel, which costs page faults and interrupts on all cores.
+_MAX_REUSED_BUFFER_SIZE = 2**23
 
 
 def run_storage_processes(pool: PoolDirectory, name: str, data_directory: Path | None) -> None:
@@ -65,6 +68,7 @@ def run_storage_process(
                 raise HearthlineError(f"process {exited_names[0]} exited") from None
             raise
 
+    bytes(_MAX_REUSED_BUFFER_SIZE)  # freed at once, and never touched
     sys.setswitchinterval(_SWITCH_INTERVAL_S)
     run_until_signal(run_node(), create_server_loop)
 

@@ -30,6 +30,7 @@ from hearthline.timing import CHECK_INTERVAL_S
 ResultT = TypeVar("ResultT")
 
 WRITE_BUFFER_SIZE = 2**20
+MAX_DEFERRED_FILES = 128
 
 _SPEED_PROBE_SIZE = 2**20
 _WRITEBACK_ERRORS = (errno.EIO, errno.ENOSPC, errno.EDQUOT)
@@ -56,6 +57,7 @@ class Disk:
         self.is_slow = False  # compared with the disks of the peers
         self.free_size = shutil.disk_usage(partial_directory).free
         self.partial_files: set[PartialFile] = set()
+        self.deferred_files: set[PartialFile] = set()  # that keep a full buffer for their one write
         self.write_slots = asyncio.Semaphore(_WRITE_SLOT_COUNT)
         self.partial_directory = partial_directory
         self.reserved_size = reserved_size
@@ -184,6 +186,7 @@ class PartialFile:
         self.consume_chunks: Callable[[int, list[bytes]], None] | None = None
         self._disk = disk
         self._has_early_writeback = expected_size > 2 * _WRITEBACK_SIZE
+        self._may_defer_write = 0 < expected_size <= 2 * WRITE_BUFFER_SIZE
         self._descriptor: int | None = None  # kept open: each system call hands over the GIL
         self._writeback_offset = 0
         self._hasher = blake3()
@@ -224,9 +227,15 @@ class PartialFile:
         return b"".join(self._chunks) if self._buffered_size == self.size else None
 
     async def drain(self) -> None:
-        """Start writing the buffer if it is full."""
-        if self._buffered_size >= WRITE_BUFFER_SIZE or len(self._chunks) >= _MAX_BUFFERED_CHUNKS:
+        """Start writing the buffer if it is full. A file that fits both buffers gets one write."""
+        deferred_files = self._disk.deferred_files
+        if len(self._chunks) >= _MAX_BUFFERED_CHUNKS:
             await self._start_write()
+        elif self._buffered_size >= WRITE_BUFFER_SIZE and self not in deferred_files:
+            if self._may_defer_write and len(deferred_files) < MAX_DEFERRED_FILES:
+                deferred_files.add(self)
+            else:
+                await self._start_write()
 
     async def flush(self, finish: Callable[[], None] | None = None) -> None:
         """Write all appended bytes without fsync, and then call `finish` in the same thread."""
@@ -256,6 +265,8 @@ class PartialFile:
                 write.exception()  # retrieved, so that asyncio does not log it
                 self._disk.start_operation(self._delete_file)
 
+        self._may_defer_write = False
+        self._disk.deferred_files.discard(self)
         if self in self._disk.partial_files:
             self._disk.partial_files.remove(self)
             if self._write is not None:
@@ -316,6 +327,7 @@ class PartialFile:
             await self._disk.write_slots.acquire()
             offset, end_offset = self.size - self._buffered_size, self.size
             chunks, self._chunks, self._buffered_size = self._chunks, [], 0
+            self._disk.deferred_files.discard(self)
             if self not in self._disk.partial_files:
                 self._disk.write_slots.release()
                 return False

@@ -151,19 +151,21 @@ class PackedUpdateParser:
     ) -> None:
         self._remaining_count, self._remaining_size = value_count, end_offset
         self._add_blocks = add_blocks
-        self._buffer = bytearray()
+        self._buffer = b""
         self._offset = len(PACKED_UPDATE_HEADER)  # of the next block in the buffer
 
     def parse_chunk(self, chunk: bytes) -> None:
         """Consume the next `chunk` of the file, whose header the caller checks."""
-        data = memoryview(chunk)[: self._remaining_size]
+        data: Buffer = memoryview(chunk)[: self._remaining_size]
         self._remaining_size -= len(data)
-        self._buffer += data
-        values, end = _unpack_prefix(self._buffer, self._offset, self._remaining_count)
+        if self._buffer:
+            data = b"".join([self._buffer, data])
+        values, end = _unpack_prefix(data, self._offset, self._remaining_count)
         if len(values):
             self._add_blocks(values)
-            self._buffer, self._offset = self._buffer[end:], 0
+            data, self._offset = data[end:], 0
             self._remaining_count -= len(values)
+        self._buffer = bytes(data)
         if bool(self._remaining_count) != bool(self._remaining_size) or (
             self._buffer and not self._remaining_count
         ):
