@@ -25,6 +25,7 @@ from hearthline.client.home import HomeClient
 from hearthline.client.models import ModelFollower
 from hearthline.client.sessions import create_session
 from hearthline.model.memory import keep_freed_memory
+from hearthline.protocol.arithmetic.packing import pack_block, unpack_blocks
 from tests.support.storage_cluster import wait_until
 
 MEAN_RMS = 130  # of the values of the stand-in model's means
@@ -40,6 +41,7 @@ async def run_keys(pool, round_number, keys, result_path):
         info, opening = await coordinator.get_pool(), await coordinator.get_opening(round_number)
         base = ModelFollower(HomeClient(info, coordinator, session), spec)
         await base.fetch_adapter(opening.model)
+        list(unpack_blocks(4, pack_block(np.zeros(4, np.int16))))  # numba's lazy imports
         held_model, homes = await base.fetch_velocity(opening), {}
         for key, name in keys.items():
             own_session = await stack.enter_async_context(create_session(config.ca_file))
@@ -54,17 +56,18 @@ async def run_keys(pool, round_number, keys, result_path):
             header = (await homes[key].wait_for_statement(round_number, key)).header
             result_s = time.monotonic()
             await follower.fetch_adapter(header.model, header.step)
-            return mean_s, result_s, time.monotonic(), follower.download_count
+            has_moved = homes[key].list_nodes()[0].name != keys[key]
+            return mean_s, result_s, time.monotonic(), follower.download_count, has_moved
 
-        start_cpu_s = time.process_time()
         rows = await asyncio.gather(*map(fetch_model, keys))
-        result_path.write_text(json.dumps([rows, time.process_time() - start_cpu_s]))
+        result_path.write_text(json.dumps([rows, time.process_time()]))
 
 
 def start_clients(cluster, options, submissions):
     """Return the result path of each process."""
     rng = np.random.default_rng(cluster.round_number)
-    homes = [(item.commit.key, str(rng.choice(cluster.names))) for item in submissions]
+    names = rng.permutation(np.resize(cluster.names, len(submissions))).tolist()
+    homes = [(item.commit.key, name) for item, name in zip(submissions, names, strict=True)]
     paths = {}
     for index in range(options.processes):
         name = f"clients-{cluster.round_number}-{index}"
@@ -80,8 +83,8 @@ def start_clients(cluster, options, submissions):
 
 
 async def run_round(cluster, options):
-    def measure_storage_cpu_s():
-        nodes = (psutil.Process(cluster.processes.get_pid(name)) for name in cluster.names)
+    def measure_cpu_s(names):
+        nodes = (psutil.Process(cluster.processes.get_pid(name)) for name in names)
         return sum(sum(node.cpu_times()[:2]) for node in nodes)
 
     rng = np.random.default_rng(cluster.round_number)
@@ -97,7 +100,8 @@ async def run_round(cluster, options):
     async for task in cluster.answer_tasks():
         await cluster.upload_sum(task, await cluster.compute_sum(task))
         mean = (await cluster.wait_for_status(lambda status: status.mean)).mean
-        start_s, start_cpu_s = time.monotonic(), measure_storage_cpu_s()
+        start_s, start_cpu_s = time.monotonic(), measure_cpu_s(cluster.names)
+        keys_cpu_s = measure_cpu_s(paths)
         await asyncio.gather(
             *(cluster.client.fetch_blob(mean, is_relayed=True) for _ in range(options.voters))
         )
@@ -106,15 +110,16 @@ async def run_round(cluster, options):
     final_s = time.monotonic() - start_s
     await wait_until(lambda: not any(map(cluster.processes.is_running, paths)))
     results = [json.loads(path.read_text()) for path in paths.values()]
-    *times_s, download_counts = np.concatenate([rows for rows, _ in results]).T
+    *times_s, download_counts, moves = np.concatenate([rows for rows, _ in results]).T
     stages = [
         f"{name} p50 {np.median(values) - start_s:.2f}, last {values.max() - start_s:.2f}"
         for name, values in zip(("mean", "result", "model"), times_s, strict=True)
     ]
     print(
         f"voted {voted_s:.2f}; final {final_s:.2f}; {'; '.join(stages)}; "
-        f"{download_counts.sum():.0f} downloads; CPU s: storage "
-        f"{measure_storage_cpu_s() - start_cpu_s:.2f}, keys {sum(cpu for _, cpu in results):.2f}",
+        f"{download_counts.sum():.0f} downloads; {moves.sum():.0f} moved; CPU s: storage "
+        f"{measure_cpu_s(cluster.names) - start_cpu_s:.2f}, "
+        f"keys {sum(cpu for _, cpu in results) - keys_cpu_s:.2f}",
         flush=True,
     )
 
@@ -123,6 +128,8 @@ async def run_rounds(directory, options):
     network = VirtualNetwork(directory, [f"storage-{index}" for index in range(options.nodes)])
     network.limit_links(options.link_mb_s * 10**6)
     async with run_storage_cluster(directory, network, options) as cluster:
+        for name in cluster.names[: options.slow_nodes]:
+            network.limit_link(name, "up", int(options.slow_link_mb_s * 10**6))
         for _ in range(options.rounds):
             await run_round(cluster, options)
 
@@ -132,6 +139,8 @@ def main():
     parser.add_argument("directory", help="an existing directory for the nodes' data")
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--link-mb-s", type=int, default=320, help="of each node, each way")
+    parser.add_argument("--slow-nodes", type=int, default=0)
+    parser.add_argument("--slow-link-mb-s", type=float, default=80, help="of their uplinks")
     parser.add_argument("--declared-mb-s", type=int, default=300, help="storage_bytes_per_s")
     parser.add_argument("--keys", type=int, default=100)
     parser.add_argument("--processes", type=int, default=4, help="that host the keys")

@@ -30,8 +30,13 @@ class AbortableBody(AsyncIterablePayload):
 
     def abort_connection(self) -> None:
         """Reset the connection. The request must be pending, or another one may be using it."""
-        if self._transport is not None and not self._transport.is_closing():
-            with contextlib.suppress(OSError):
-                connection = self._transport.get_extra_info("socket")
-                connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _ZERO_LINGER)
-            self._transport.abort()
+        reset_connection(self._transport)
+
+
+def reset_connection(transport: asyncio.Transport | None) -> None:
+    """Close `transport`, and drop the bytes that asyncio and the kernel have buffered."""
+    if transport is not None and not transport.is_closing():
+        with contextlib.suppress(OSError):
+            connection = transport.get_extra_info("socket")
+            connection.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, _ZERO_LINGER)
+        transport.abort()

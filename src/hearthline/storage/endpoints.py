@@ -41,6 +41,7 @@ from hearthline.storage.home import HomeService
 from hearthline.storage.ingress import defer_continue
 from hearthline.storage.limits import ConcurrencyLimit, convert_token_refusal, wait_for_coordinator
 from hearthline.storage.link_probes import LINK_PROBE_PATH
+from hearthline.storage.mean_backlog import MEAN_BACKLOG_PATH
 from hearthline.storage.orphans import RevealPath
 from hearthline.storage.probes import ProbeReceiver
 from hearthline.storage.progress import ProgressReporter, encode_referral
@@ -126,6 +127,7 @@ class StorageServer:
                 web.post("/internal/v1/inventory", self._compare_inventory),
                 web.put(PEER_WARMUP_PATH, self._put_warmup),
                 web.get(LINK_PROBE_PATH, self._get_link_probe),
+                web.get(MEAN_BACKLOG_PATH, self._get_mean_backlog),
                 web.post(DISK_PROBE_PATH, self._probe_disk),
                 web.post("/internal/v1/losses", self._receive_loss_notice),
             ]
@@ -245,6 +247,11 @@ class StorageServer:
         return await self._node.means.send_mean(
             request, query.round_number, query.wait_ms / 1000, query.may_pack
         )
+
+    async def _get_mean_backlog(self, request: web.Request) -> web.Response:
+        self._require_peer(request)
+        monitor = self._node.means.backlog_monitor
+        return service.encode_response(monitor.build_report(request.match_info["digest"]))
 
     async def _get_blob(self, request: web.Request) -> web.StreamResponse:
         query = service.read_parameters(request, _BlobQuery)

@@ -2,11 +2,15 @@
 
 import asyncio
 import contextlib
+import fcntl
+import sys
+import termios
 from collections.abc import AsyncGenerator
 from functools import partial
 
 from aiohttp import web
 
+from hearthline.client.abortable_body import reset_connection
 from hearthline.client.wire import is_round_published
 from hearthline.protocol.arithmetic.packing import pack_block
 from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
@@ -19,6 +23,7 @@ from hearthline.service.relay import wait_until_connected
 from hearthline.storage.bodies import VectorParser
 from hearthline.storage.context import NodeContext
 from hearthline.storage.limits import ConcurrencyLimit
+from hearthline.storage.mean_backlog import BacklogMonitor, Delivery
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.store import BlobKind, Location
@@ -33,6 +38,7 @@ class MeanSender:
     """Answers long polls for the mean at the link's rate, and all at once after finality."""
 
     def __init__(self, context: NodeContext, relay: BlobRelay, sender: BlobSender) -> None:
+        self.backlog_monitor = BacklogMonitor(context)
         self._context = context
         self._relay = relay
         self._sender = sender
@@ -52,12 +58,6 @@ class MeanSender:
                 return status.final_mean
             return status.mean if round_number == status.round_number else None
 
-        async def read_chunks(blob: BlobRef, offset: int, end: int) -> AsyncGenerator[Buffer, None]:
-            scope.reschedule(None)  # the response has started
-            async with contextlib.aclosing(self._relay.read_blob(blob, offset, end)) as chunks:
-                async for chunk in chunks:
-                    yield chunk
-
         is_urgent = is_over(context.status) and timeout_s >= _MIN_URGENT_WAIT_S
         with self._request_limit.acquire_slot():
             await context.wait_for_status(
@@ -66,16 +66,7 @@ class MeanSender:
             context.check_link()
             if mean := find_mean(status := context.status):
                 with contextlib.suppress(TimeoutError):  # a worker leaves a node that is silent
-                    async with asyncio.timeout_at(end_s) as scope:
-                        blob = await self._choose_format(mean) if may_pack else mean
-                        await self._relay.cache_blob(blob)
-                        return await self._sender.send_chunks(
-                            request,
-                            web.StreamResponse(),
-                            partial(read_chunks, blob),
-                            range(blob.size),
-                            TransferKind.PREFETCH,
-                        )
+                    return await self._deliver_mean(request, mean, may_pack, end_s)
             # Only after one more wait for the relay: the model has three times the bytes.
             if is_over(status) and not (mean and context.store.get_path(mean.digest)):
                 raise RefusedError(ErrorCode.NOT_FOUND, f"round {round_number} is over")
@@ -84,6 +75,42 @@ class MeanSender:
             if mean is None:
                 await wait_until_connected(context.coordinator)
             return web.Response(status=web.HTTPNoContent.status_code)
+
+    async def _deliver_mean(
+        self, request: web.Request, mean: BlobRef, may_pack: bool, end_s: float
+    ) -> web.StreamResponse:
+        """Raise `TimeoutError` if the response has not started at `end_s` on the loop's clock."""
+        transport, is_rejected = request.transport, False
+
+        def reject_worker() -> None:
+            nonlocal is_rejected
+            is_rejected = True
+            if delivery.written_size:
+                reset_connection(transport)
+            elif not scope.expired():  # after a reset, aiohttp would repeat the request here
+                scope.reschedule(0)
+
+        async def read_chunks(offset: int, end: int) -> AsyncGenerator[Buffer, None]:
+            async with contextlib.aclosing(self._relay.read_blob(blob, offset, end)) as chunks:
+                async for chunk in chunks:
+                    scope.reschedule(None)  # the response starts
+                    delivery.written_size += len(chunk)
+                    yield chunk
+
+        delivery = Delivery(partial(_count_unacknowledged_bytes, transport), reject_worker)
+        try:
+            async with asyncio.timeout_at(end_s) as scope:
+                with self.backlog_monitor.track_delivery(mean.digest, delivery):
+                    blob = await self._choose_format(mean) if may_pack else mean
+                    await self._relay.cache_blob(blob)
+                    delivery.size, response = blob.size, web.StreamResponse()
+                    return await self._sender.send_chunks(
+                        request, response, read_chunks, range(blob.size), TransferKind.PREFETCH
+                    )
+        except TimeoutError:
+            if not is_rejected:
+                raise
+            raise RefusedError(ErrorCode.OVERLOADED, "other nodes send the mean sooner") from None
 
     async def _choose_format(self, mean: BlobRef) -> BlobRef:
         """Return the packed copy of `mean` if it is smaller and could be stored, else `mean`."""
@@ -110,3 +137,14 @@ class MeanSender:
                     parser.parse_chunk(bytes(chunk))
                     await file.drain()
             return await store.add_file(file, location)
+
+
+def _count_unacknowledged_bytes(transport: asyncio.Transport | None) -> int | None:
+    """Return None if `transport` is closed. A socket's buffer can hold a whole mean."""
+    if transport is None or transport.is_closing():
+        return None
+    size = transport.get_write_buffer_size()
+    with contextlib.suppress(OSError):  # only Linux has this count for sockets
+        descriptor = transport.get_extra_info("socket").fileno()
+        size += int.from_bytes(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+    return size

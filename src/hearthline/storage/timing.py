@@ -13,6 +13,11 @@ BACKLOG_RAMP_S = 0.4  # of further backlog, from the first work that leaves a no
 BACKLOG_DECAY_S = 3.0  # time constant of a peak; several times the age of a peer's report
 DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
 
+# The backlog of means
+MEAN_BACKLOG_INTERVAL_S = 0.125  # between its samples
+MEAN_RATE_SAMPLE_S = 0.35  # of sending, before which TCP's slow start distorts the rate
+MEAN_MOVE_S = 0.8  # for a worker's handshake, mean and result at an idle node of another site
+
 # Link probes
 LINK_PROBE_S = 0.005  # of link time; a link that is 100 times too slow then needs twice the lag
 LINK_PROBE_LAG_S = 0.25  # exceeds TCP's least retransmission timeout
