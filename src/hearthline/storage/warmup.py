@@ -1,5 +1,6 @@
 """Both sides of the transfers that take new connections past TCP's slow start."""
 
+import math
 from collections.abc import AsyncGenerator, Callable
 from typing import Annotated
 from weakref import WeakKeyDictionary
@@ -20,6 +21,7 @@ from hearthline.storage.reads import BlobSender
 from hearthline.storage.replication import Replicator
 
 _SUBSTITUTE_CONNECTION_COUNT = 3  # to each substitute
+_ROOT_CONNECTION_COUNT = 6  # between roots, which pull whole sums and the mean at the same time
 _MAX_LINK_S = 0.6  # for the warm-ups of copies, with which the first reveals share the link
 _ZEROS = memoryview(bytes(CHUNK_SIZE))
 
@@ -81,24 +83,26 @@ class ConnectionWarmer:
         context, peers = self._context, self._context.peers
         tree = peers.placement.build_relay_tree(self._mean_size)
         sources = peers.health.sort_nodes(tree[context.name])[:1]
+        counts = dict.fromkeys(sources, 1)
         # A root reads from any node. In a narrow tree, the transfer dwarfs the slow start.
-        if not sources and sum(not parents for parents in tree.values()) > MIN_RELAY_FAN_OUT:
-            sources = list(peers.urls)
-        warmups = {name: Warmup(name) for name in sources}
+        root_count = sum(not parents for parents in tree.values())
+        max_size = _MAX_LINK_S * context.parameters.storage_bytes_per_s
+        if not sources and root_count > MIN_RELAY_FAN_OUT:
+            count = min(_ROOT_CONNECTION_COUNT, math.ceil(max_size / MAX_WARMUP_SIZE / root_count))
+            counts = {name: 1 if tree[name] else count for name in peers.urls}
+        warmups = {name: Warmup(name, count) for name, count in counts.items()}
         location = self._replicator.get_update_location(context.status.round_number)
         targets = self._replicator.list_targets(context.pool_id, location, [context.name])
         replica_count = context.parameters.replica_count
         target_count = (1 + SUBSTITUTE_COUNT) * replica_count if replica_count > 1 else 1
         for index, name in enumerate(targets[:target_count]):
             count = MAX_CONCURRENT_COPIES if index < replica_count else _SUBSTITUTE_CONNECTION_COUNT
-            warmups[name] = Warmup(name, count, is_for_uploads=True)
+            warmups[name] = Warmup(name, max(count, counts.get(name, 0)), is_for_uploads=True)
         warmups.pop(context.name, None)
         count = max(
             1, sum(item.connection_count for item in warmups.values() if item.is_for_uploads)
         )
-        size = min(
-            MAX_WARMUP_SIZE, int(_MAX_LINK_S * context.parameters.storage_bytes_per_s / count)
-        )
+        size = min(MAX_WARMUP_SIZE, int(max_size / count))
         return [
             item._replace(size=size) if item.is_for_uploads else item for item in warmups.values()
         ]
