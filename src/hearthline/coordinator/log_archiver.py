@@ -67,7 +67,7 @@ class LogArchiver(ArchiveGates):
         self._replica = replica
         self._reader = reader
         self._peers = peers
-        self._uploader = LogUploader(pool, replica, reader, peers.session, data_directory)
+        self._uploader = LogUploader(pool, name, replica, reader, peers.session, data_directory)
         self._delegate_names: set[str] = set()  # of the peers that make up for failed uploads
         # What requests wait for.
         self._required_state_index = 0

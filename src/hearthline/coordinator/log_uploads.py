@@ -29,6 +29,7 @@ from hearthline.coordinator.log_archive_formats import (
 )
 from hearthline.coordinator.log_reader import LogReader
 from hearthline.coordinator.replica import Replica
+from hearthline.pool.archived_versions import write_archived_version
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.log_archive import (
     CHECKPOINT_SLOT,
@@ -73,6 +74,7 @@ class LogUploader:
     def __init__(
         self,
         pool: PoolDirectory,
+        name: str,
         replica: Replica,
         reader: LogReader,
         session: aiohttp.ClientSession,
@@ -82,6 +84,7 @@ class LogUploader:
         self.sealed_index = 0  # up to which the checkpoint and the segments have the log
         self.listing_time = -math.inf
         self._pool = pool
+        self._name = name
         self._config_toml = pool.config_path.read_bytes()
         self._replica = replica
         self._reader = reader
@@ -191,6 +194,9 @@ class LogUploader:
         ):
             await self._update_former_holders(name, data)
         self._membership, self._holder_urls = membership, writer.list_holder_urls(STATE_SLOT)
+        if not is_urgent:  # such a head follows each urgent one
+            version = effects.progress.format_version(position.index)
+            await asyncio.to_thread(write_archived_version, self._pool.path, self._name, version)
         self.add_effects(effects)
         return True
 
