@@ -35,4 +35,4 @@ proves less, and nothing false.
 
 Each operator's command ends with a listing of the archive and about eight small requests: 100 ms with three storage nodes on a loaded machine (median of 9; worst 117), and
 at most 15 s if nodes hang. A storage node writes 63 bytes before and after each object.
-A snapshot of a one-node pool's device from after the last command is accepted without the option; the restore prints the state's time.
+A snapshot of a one-node pool's device from after the last command was accepted without the option, [until coordinators recorded their heads too](bugs/restore-accepts-device-snapshot.md).

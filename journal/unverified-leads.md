@@ -12,14 +12,6 @@ Testers who did not write the code noted these during the work on version 6. Non
 - `worker.earnings.is_vetted` is false for one round after the account says true.
 - A marginal uplink is measured again after every reservation. A worker with a slow downlink skips every round, and nothing names the cause.
 
-## From reading: losses
-
-- `may_lack_blobs` is false if any node has a head, so after a partial loss of storage a restore does not search for a surviving model.
-- A complete restore from the archive into a new directory drops the `may-lack-records` marker.
-- `settle --exec` misses failures in `echo "tx-$(pay)"` and `pay && log; echo id`.
-- A lost settlement's file that is supplied only at a second restore is deducted from later pay, instead of written off.
-- A replayed payout address after a restore; empty archived directories; an added node's `listen` in a restore.
-
 ## From reading: pay
 
 - A pool of 0.5.0 whose `total_budget` is below its claims pays beyond it after the upgrade.
@@ -36,3 +28,9 @@ Testers who did not write the code noted these during the work on version 6. Non
 - `fetch_rows` makes two sequential requests per segment, and each publication carries all segments.
 - `validator/jobs.py` frees no earlier job's model while a replay is unfinished at each opening.
 - `join_pool` does not split a comma-separated URL, and needs a `Path` as `cache_directory`.
+
+## Dismissed
+
+- A restore into a new directory keeps `may-lack-records`, which is archived with `corpus/`: `test_marker_of_lost_records_reaches_a_new_directory`.
+- `settle --exec` notices the failure in `echo "tx-$(pay)"`: `test_failure_in_a_substitution_leaves_the_payment_open`. In `pay && log; echo id`, the command itself tests the failure and goes on. Failing on that would also fail `is_paid || pay` and every `while read`. The manual says so.
+- The archive holds no empty directory, but every writer creates its file's parent, and `pool restore` creates `public/`.

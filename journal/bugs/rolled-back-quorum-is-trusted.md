@@ -6,5 +6,5 @@
 - **Fix:** It also checks the [operator's record](../operator-record.md) and settlement files, in the directory and in the backup. No option overrides
   them.
 - **Still open:** Snapshots from after the operator's last command, or a restore without the directory.
-  `test_snapshot_does_not_vouch_without_a_later_command` is an expected failure.
+  `test_snapshot_does_not_vouch_without_a_later_command` was an expected failure until [a later fix](restore-accepts-device-snapshot.md).
 - **Test:** `tests/operations/test_restore_sources.py::test_directory_exposes_a_rolled_back_quorum` and the one after it

@@ -97,7 +97,7 @@ async def test_round_is_archived_during_a_public_read_of_the_ledger(
 ):
     monkeypatch.setattr(log_archive_formats, "encode_round_object", lambda *_: b"round")
     pool = create_synthetic_pool(tmp_path / "pool")
-    uploader = LogUploader(pool, busy_replica, AsyncMock(), Mock(), tmp_path)
+    uploader = LogUploader(pool, "coordinator-0", busy_replica, AsyncMock(), Mock(), tmp_path)
     writer = Mock(write_quorum=1, count_copies=lambda _: 0, store_object=AsyncMock())
     await asyncio.wait_for(uploader._upload_rounds(writer, {1: "round-1"}, 0), 2)
     assert writer.store_object.await_args.args[1] == b"round"

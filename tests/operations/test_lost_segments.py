@@ -144,14 +144,7 @@ def test_backup_omits_subdirectories_of_the_operator(nodes, tmp_path):
     assert not any(name.startswith("settlements") for name in manifest["files"])
 
 
-REUSES_BATCHES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="false-never-added-reuses-batches"
-)
-
-
-@pytest.mark.parametrize(
-    ("step", "has_archive"), [pytest.param(1, False, marks=REUSES_BATCHES), (-1, True), (-1, False)]
-)
+@pytest.mark.parametrize(("step", "has_archive"), [(1, False), (-1, True), (-1, False)])
 def test_lost_additions_that_are_combined_reuse_no_disclosed_text(
     nodes, tmp_path, step, has_archive
 ):
@@ -181,6 +174,6 @@ def test_lost_additions_that_are_combined_reuse_no_disclosed_text(
     new_paths = paths[::step] if has_archive or step == 1 else paths[1:]
     batches = add_batches(*new_paths, "--never-added")
     counts = call_pool(pool, lambda connection: connection.coordinator.count_unused_batches())
-    assert result["future_skip_count"] and (step == 1 or counts[-1] == len(batches))
+    assert 0 < len(batches) - counts[-1] == min(result["future_skip_count"], len(batches) // 2)
     batches = batches[len(batches) - counts[-1] :]
     assert batches and not disclosed_rows & set().union(*batches)

@@ -285,6 +285,29 @@ async def test_refund_of_a_lost_round_is_paid_exactly_once(start_operator, is_se
     assert 0 <= operator.awarded_amount - operator.paid_amount <= len(WORKERS)  # by rounding
 
 
+async def test_settlement_file_of_a_second_restore_takes_no_later_pay(start_operator, tmp_path):
+    async with start_operator() as operator:
+        directory = operator.cluster.pool.path / "settlements"
+        await operator.run_audits()
+        await operator.create_backup()
+        await operator.run_round(HONEST_COUNT)
+        await operator.run_audits()
+        await operator.settle_rewards()
+        directory.rename(tmp_path / "settlements")
+        await operator.restore_backup(1)
+        await operator.run_round(HONEST_COUNT)
+        await operator.run_audits()
+        await operator.create_backup()
+        (tmp_path / "settlements").rename(directory)
+        await operator.restore_backup(2)
+        spent_amount = (await operator.client.get_status()).spent_amount
+    paid_amounts = (item.total_amount for item in read_settlement_files(operator.cluster.pool, 1))
+    assert spent_amount >= sum(paid_amounts)
+    forfeited_amount = sum(record.header.forfeited_amount for record in operator.records)
+    refunded_amount = sum(record.header.refunded_amount for record in operator.records)
+    assert operator.paid_amount == operator.awarded_amount - forfeited_amount + refunded_amount
+
+
 async def test_restore_continues_beyond_the_restore_of_an_older_backup(start_operator):
     async with start_operator() as operator:
         await operator.run_audits()  # these rounds use no batch, but a restore skips theirs

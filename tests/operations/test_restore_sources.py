@@ -15,18 +15,21 @@ from hearthline.operations import backup
 from hearthline.operations.connection import connect_operator
 from hearthline.operations.restore import restore_pool
 from hearthline.operations.restore_source import RestoreOptions
+from hearthline.pool.archived_versions import remove_archived_versions
 from hearthline.pool.config import build_local_config, write_config
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
+from hearthline.pool.log_archive import STATE_SLOT
 from hearthline.pool.operator_record import OPERATOR_RECORD_FILE, OperatorRecord, RecordedDeposit
 from hearthline.protocol import entries
-from hearthline.protocol.crypto import get_public_key
-from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.crypto import get_public_key, sign_message
+from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.pool_state import build_initial_state
 from tests.operations.test_log_archive import (
     KEY,
     destroy_coordinator,
     kill_nodes,
+    list_versions,
     read_restored_pool,
     restore_copy,
     run_paid_round,
@@ -201,18 +204,59 @@ async def test_directory_exposes_a_former_storage_node(tmp_path):
             await restore_pool(cluster.pool.path, RestoreOptions(is_archive_current=True))
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.fail.Exception,
-    reason="a device's snapshot looks like a node that was stopped",
-)
 async def test_snapshot_does_not_vouch_without_a_later_command(cluster, tmp_path):
+    path = copy_directory(cluster, tmp_path / "admin")
+    remove_archived_versions(path)
     await set_address(cluster, "compromised", 1)
     await take_snapshot(cluster, tmp_path / "snapshot")
     await set_address(cluster, "replacement", 2)
     roll_back_disk(cluster, tmp_path / "snapshot")
-    with pytest.raises(HearthlineError, match="rolled-back"):
-        await restore_pool(cluster.pool.path, RestoreOptions())
+    for options in (RestoreOptions(), RestoreOptions(is_archive_current=True)):
+        with pytest.raises(HearthlineError, match="rolled-back"):
+            await restore_pool(cluster.pool.path, options)
+    await restart_storage(cluster, "storage-0")
+    with pytest.raises(HearthlineError, match="rolled-back"):  # where no coordinator has run
+        await restore_pool(path, RestoreOptions())
+
+
+async def test_lost_payout_address_cannot_be_replayed(cluster, tmp_path):
+    pool, other_key = cluster.pool, world.get_signing_key(VALIDATOR)
+    await change_payout_address(cluster.coordinator, KEY, "first")
+    await run_command("pool", "backup", pool.path, tmp_path / "backup")
+    messages = []
+    for key in (KEY, other_key):
+        for address in ("second", "compromised"):
+            account = await change_payout_address(cluster.coordinator, key, address)
+        messages.append(sign_message(key, pool.pool_id, account.payout_address))
+    destroy_coordinator(cluster)
+    kill_nodes(cluster, "storage-0")
+    shutil.rmtree(pool.get_node_directory("storage-0"))
+    await restore_pool(pool.path, RestoreOptions(tmp_path / "backup", last_opened_round=5))
+    with LocalPool(pool) as nodes:
+        nodes.start_servers()
+        async with connect_operator(pool, 240) as connection:
+            await change_payout_address(connection.coordinator, other_key, "replacement")
+            for message in messages:
+                with pytest.raises(RefusedError, match="stale_sequence_number"):
+                    await connection.coordinator.submit_payout_address(message)
+
+
+async def test_model_is_searched_if_a_write_quorum_of_hosts_is_lost(tmp_path):
+    async with run_cluster(tmp_path / "pool", value_count=1000) as cluster:
+        header = await run_paid_round(cluster)
+        await set_address(cluster, "address", 1)
+        destroy_coordinator(cluster)
+        kill_nodes(cluster, *cluster.names)
+        kept_name = max(
+            cluster.names, key=lambda name: list_versions(cluster, name).get(STATE_SLOT, "")
+        )
+        for name in set(cluster.names) - {kept_name}:
+            shutil.rmtree(cluster.pool.get_node_directory(name))
+        for path in cluster.find_files(kept_name, header.model):  # the other two were its quorum
+            path.unlink()
+        result = await restore_pool(cluster.pool.path, RestoreOptions(is_archive_current=True))
+    assert result.final_round_number == header.round_number
+    assert any("training continues from the first" in note for note in result.notes)
 
 
 async def test_no_step_after_a_restore_revives_a_returned_stake(cluster, tmp_path):

@@ -20,6 +20,7 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
 from hearthline.pool.keys import encode_key, load_key
 from hearthline.pool.object_store import ObjectStoreConfig
+from hearthline.pool.segments import detect_lost_records, stamp_own_directory
 from hearthline.pool.settlement_files import read_settlement_files
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import get_public_key
@@ -135,6 +136,27 @@ async def test_restore_names_a_node_that_its_config_changes(cluster, tmp_path):
     write_config(path / "pool.toml", replace(config, storage=storage))
     (note,) = (await restore_new_directory(cluster, path)).notes
     assert note.endswith("site or processes of storage-0")
+
+
+async def test_restore_names_a_node_whose_listen_address_is_lost(tmp_path):
+    config = build_local_config(1, 2, PARAMETERS)
+    async with run_cluster(tmp_path / "pool", value_count=1000, config=config) as cluster:
+        kill_nodes(cluster, "coordinator-0")  # whose pool.toml predates the second node
+        write_config(cluster.pool.config_path, replace(config, storage=config.storage[:1]))
+        with LocalPool(PoolDirectory(cluster.pool.path)) as nodes:
+            nodes.start_coordinator("coordinator-0")
+            await set_address(cluster, "address", 1)
+        result = await restore_new_directory(cluster, tmp_path / "new")
+    assert result.notes == ["no source has the `listen` of storage-1; check it in pool.toml"]
+
+
+async def test_marker_of_lost_records_reaches_a_new_directory(cluster, tmp_path):
+    path = copy_directory(cluster, tmp_path / "admin")
+    assert detect_lost_records(path)
+    await run_command("pool", "apply", path)
+    await restore_new_directory(cluster, tmp_path / "new")
+    stamp_own_directory(tmp_path / "new")  # as a backup does
+    assert detect_lost_records(tmp_path / "new")
 
 
 async def pay_two_settlements(cluster, path):

@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import time
 from collections.abc import Awaitable, Callable
 from pathlib import Path
 from typing import Generic, TypeVar
@@ -123,7 +124,9 @@ async def change_payout_address(
     """Set the payout address of `signing_key` and return its account."""
     pool, key = await _fetch_pool_of_key(client, directory), get_public_key(signing_key)
     last_number = (await client.get_account(key)).address_sequence_number or 0
-    fields = {"address": address, "sequence_number": last_number + 1}
+    # The time also outranks a message that a restore has lost, and that could be replayed.
+    number = max(last_number + 1, time.time_ns() // 10**6)
+    fields = {"address": address, "sequence_number": number}
     try:
         body = msgspec.convert(fields, PayoutAddress)
     except msgspec.ValidationError as error:

@@ -153,6 +153,17 @@ def close_settlement(
     insert_settlement(connection, recorded)
 
 
+def _read_awarded_amounts(
+    connection: Connection, last_round: int, restored_refunds: Iterable[tuple[int, PublicKey, int]]
+) -> Counter[PublicKey]:
+    """Return the stored awards that a lost history can also have vested up to `last_round`."""
+    amounts = Counter(dict(connection.execute(_SELECT_AWARDED, (last_round,))))
+    for round_number, key, amount in restored_refunds:
+        if round_number > last_round:
+            amounts[key] += amount
+    return amounts
+
+
 def _read_exported_amounts(
     connection: Connection, last_round: int, restored_refunds: Iterable[tuple[int, PublicKey, int]]
 ) -> tuple[list[PaymentRow], list[PaymentRow]]:
@@ -164,10 +175,7 @@ def _read_exported_amounts(
         "SELECT count(*), max(round_number) FROM rounds WHERE round_number <= ?", (last_round,)
     ).fetchone()
     if last_stored != last_round:
-        amounts = Counter(dict(connection.execute(_SELECT_AWARDED, (last_round,))))
-        for round_number, key, amount in restored_refunds:
-            if round_number > last_round:
-                amounts[key] += amount
+        amounts = _read_awarded_amounts(connection, last_round, restored_refunds)
         rows: list[PaymentRow] = [(key, None, amount) for key, amount in sorted(amounts.items())]
     else:
         rows = read_range_payments(connection, 1, last_round)
@@ -199,8 +207,9 @@ def insert_lost_settlement(
         for key, _, amount in rows:
             if (unlisted_amount := amount - listed_amounts.get(key, 0)) > 0:
                 insert_write_off(connection, WriteOff(0, key, -unlisted_amount))
-    query = "SELECT key, paid - awarded + forfeited AS excess FROM accounts WHERE excess > 0"
-    excesses: dict[PublicKey, int] = dict(connection.execute(query))
+    # The ledger has later awards if an earlier restore lacked the file of `settlement`.
+    excesses = Counter(dict(connection.execute("SELECT key, paid FROM accounts")))
+    excesses -= _read_awarded_amounts(connection, settlement.last_round, restored_refunds)
     for key, excess in excesses.items():
         insert_write_off(connection, WriteOff(settlement.number, key, excess))
     return excesses

@@ -3,6 +3,7 @@
 import copy
 import secrets
 import sqlite3
+import time
 from collections import Counter
 from collections.abc import Collection, Mapping, Sequence
 from contextlib import closing
@@ -39,9 +40,10 @@ from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.scoring.measurements import MAX_GRADIENT_BATCH_COUNT
 
 # A key may have replaced its address after the backup, for example because it was compromised.
+# Clients number their changes by the time, so the restore's time outranks each lost message.
 _REVOKE_ADDRESSES = """
 INSERT INTO address_changes
-SELECT key, max(sequence_number) + 1, NULL, ? FROM address_changes GROUP BY key
+SELECT key, max(max(sequence_number) + 1, ?), NULL, ? FROM address_changes GROUP BY key
 """
 
 
@@ -159,7 +161,8 @@ def rebase_database(pool: PoolDirectory, path: Path, history: LostHistory) -> Po
             connection.execute("DELETE FROM records")
             write_changes(connection, Changes(checkpoint=checkpoint, is_version_1=False))
             if not history.keeps_credentials:
-                connection.execute(_REVOKE_ADDRESSES, (state.final_round_number,))
+                now_ms = time.time_ns() // 10**6
+                connection.execute(_REVOKE_ADDRESSES, (now_ms, state.final_round_number))
         return state
 
 

@@ -82,10 +82,20 @@ async def _download_from_bucket(bucket: Bucket, blob: BlobRef, directory: Path) 
                 files.replace_durably(path, directory / blob.digest)
 
 
+def _decode_config(state: StateObject) -> PoolConfig:
+    table = tomllib.loads(state.config_toml.decode("utf-8-sig"))
+    return convert_config(table, f"the archived {layout.CONFIG_FILE}")
+
+
+def list_rebuilt_nodes(state: StateObject, config: PoolConfig) -> list[str]:
+    """Return the storage nodes of `config` that the archived pool.toml lacks, or has elsewhere."""
+    urls = {node.name: node.url for node in _decode_config(state).storage}
+    return [node.name for node in config.storage if urls.get(node.name) != node.url]
+
+
 def build_archived_config(state: StateObject, search: ArchiveSearch) -> PoolConfig:
     """Return a coordinator's pool.toml, with the logged parameters and nodes, and their bucket."""
-    table = tomllib.loads(state.config_toml.decode("utf-8-sig"))
-    config = convert_config(table, f"the archived {layout.CONFIG_FILE}")
+    config = _decode_config(state)
     pool_state = load_state(state.machine_state)[0]
     config = CoordinatorList.from_log(pool_state.membership).update_config(config)
     tables = {node.name: node for node in config.storage}

@@ -34,6 +34,7 @@ from hearthline.pool.log_archive import (
 from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.genesis import StorageNode
 from hearthline.storage.log_bucket import LogBucket
 from hearthline.storage.round_file import read_round_number
 
@@ -66,6 +67,10 @@ def _has_run_since(listing: ArchiveListing, state: StateObject) -> bool:
     return is_older or listing.has_received_state
 
 
+def _count_hosts(nodes: Iterable[StorageNode]) -> int:
+    return len({node.host or node.name for node in nodes})
+
+
 class ArchiveSearch:
     """The union of the copies that have been added."""
 
@@ -93,11 +98,6 @@ class ArchiveSearch:
     def object_store(self) -> ObjectStoreConfig | None:
         """The bucket that a running storage node uses."""
         return next(filter(None, (copy.listing.object_store for copy in self._copies)), None)
-
-    def has_state_on_node(self) -> bool:
-        """Return whether a storage node's disk has a state, rather than only the bucket."""
-        listings = (copy.listing for copy in self._copies)
-        return any(item.node_name and STATE_SLOT in item.versions for item in listings)
 
     def list_versions(self) -> dict[str, str]:
         """Return the highest version of each slot."""
@@ -174,20 +174,8 @@ class ArchiveSearch:
         and of one that answers from a rolled-back or replaced disk. The bucket lags while it fails,
         so it only makes up for that disk, as `trusts_disks` does.
         """
-        # A node that has seen no round has a new disk, so it does not vouch for its former one.
-        # Nor does the directory that a node has left behind when it moved to another URL.
-        urls = {node.name: node.url for node in state.storage_nodes}
-        is_new_pool = state.progress.next_round_number == 1
-        listings = [
-            copy.listing
-            for copy in self._copies
-            if (copy.listing.round_number or copy.listing.versions or is_new_pool)
-            and copy.listing.node_name in urls
-            and copy.configured_url in (None, urls[copy.listing.node_name])
-        ]
-        names = {listing.node_name for listing in listings}
-        missing_nodes = [node for node in state.storage_nodes if node.name not in names]
-        host_count = len({node.host or node.name for node in missing_nodes})
+        listings, missing_nodes = self._select_listings(state), self._list_missing_nodes(state)
+        names, host_count = {listing.node_name for listing in listings}, _count_hosts(missing_nodes)
         missing_names = ", ".join(node.name for node in missing_nodes[:10])
         if host_count >= state.write_quorum:
             return f"storage nodes that are stopped or empty may have had more ({missing_names})"
@@ -199,6 +187,28 @@ class ArchiveSearch:
                 + (f" (stopped or empty: {missing_names})" if missing_nodes else "")
             )
         return None
+
+    def may_lack_blobs(self, state: StateObject) -> bool:
+        """Return whether the hosts that are stopped or empty can have had all copies of a blob."""
+        has_head = any(STATE_SLOT in listing.versions for listing in self._select_listings(state))
+        return not has_head or _count_hosts(self._list_missing_nodes(state)) >= state.write_quorum
+
+    def _select_listings(self, state: StateObject) -> list[ArchiveListing]:
+        # A node that has seen no round has a new disk, so it does not vouch for its former one.
+        # Nor does the directory that a node has left behind when it moved to another URL.
+        urls = {node.name: node.url for node in state.storage_nodes}
+        is_new_pool = state.progress.next_round_number == 1
+        return [
+            copy.listing
+            for copy in self._copies
+            if (copy.listing.round_number or copy.listing.versions or is_new_pool)
+            and copy.listing.node_name in urls
+            and copy.configured_url in (None, urls[copy.listing.node_name])
+        ]
+
+    def _list_missing_nodes(self, state: StateObject) -> list[StorageNode]:
+        names = {listing.node_name for listing in self._select_listings(state)}
+        return [node for node in state.storage_nodes if node.name not in names]
 
     def has_original_disks(self, state: StateObject) -> bool:
         """Return whether every storage node of `state` has the very directory that it wrote.

@@ -23,6 +23,7 @@ from hearthline.operations.archive_download import (
     build_archived_config,
     download_database,
     download_public_files,
+    list_rebuilt_nodes,
 )
 from hearthline.operations.archive_search import ArchiveSearch
 from hearthline.operations.backup import GENESIS_COPY, read_manifest
@@ -44,6 +45,7 @@ from hearthline.operations.restore_source import (
 )
 from hearthline.pool import directory as layout
 from hearthline.pool import files, segments
+from hearthline.pool.archived_versions import remove_archived_versions
 from hearthline.pool.config import PoolConfig, convert_config, get_configured_name, write_config
 from hearthline.pool.config_editing import write_coordinators, write_token_version
 from hearthline.pool.coordinator_list import CoordinatorList
@@ -157,6 +159,8 @@ async def _attempt_restore(pool_path: Path, options: RestoreOptions) -> RestoreR
     notes += _list_notes(inputs, pool_path, assignments, search.object_store)
     if archived and (names := _list_changed_nodes(archived, inputs.config)):
         notes.append(f"pool.toml changes the URL, host, site or processes of {', '.join(names)}")
+    if archived and not config_path and (names := list_rebuilt_nodes(archived, inputs.config)):
+        notes.append(f"no source has the `listen` of {', '.join(names)}; check it in pool.toml")
     unproven_state = describe_state(archived) if archived and history.is_unproven else None
     result = _build_result(inputs, state, pool_path, history)
     return msgspec.structs.replace(result, unproven_state=unproven_state, notes=notes)
@@ -285,6 +289,8 @@ def _install_state(
     ended_stakes = select_ended_stakes(state.stakes)
     record = msgspec.structs.replace(record, log_version=version, ended_stakes=ended_stakes)
     write_operator_record(pool_path, record)
+    if not history.is_complete:
+        remove_archived_versions(pool_path)
     versions = {node.name: node.token_version for node in state.storage_nodes}
     for table in inputs.config.storage:
         if table.token_version != versions[table.name]:

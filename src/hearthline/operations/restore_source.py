@@ -16,7 +16,7 @@ from hearthline.coordinator.log_archive_formats import (
 from hearthline.coordinator.restore import HeldOutPolicy, LostHistory
 from hearthline.operations.archive_search import ArchiveSearch
 from hearthline.operations.backup import Manifest, open_backup_database, read_log_index
-from hearthline.pool.directory import GENESIS_FILE
+from hearthline.pool.archived_versions import read_archived_version
 from hearthline.pool.log_archive import FIRST_VERSION, get_log_version
 from hearthline.pool.object_store import ObjectStoreConfig
 from hearthline.pool.operator_record import read_operator_record
@@ -75,6 +75,8 @@ def bound_lost_history(
     """Return what may have followed the later of `archived` and the backup, or raise."""
     directories = [path for path in (pool_path, options.backup_path) if path]
     record = read_operator_record(directories)
+    head_version = read_archived_version(pool_path)
+    log_version = get_log_version(search.list_versions())
     recorded_round = parse_progress(record.log_version or FIRST_VERSION).next_round_number - 1
     seen_round = max(seen_round, search.seen_round_number, recorded_round)
     last_round = options.last_opened_round
@@ -87,15 +89,16 @@ def bound_lost_history(
         )
         settlement_count = max(map(find_last_settlement_number, directories))
         doubt = search.describe_doubt(archived, trusts_disks=options.is_planned_move)
-        # Only the pool's own directory rules out a node that was removed while it was stopped.
-        # With `last_round`, the operator doubts the disks.
-        is_intact = (pool_path / GENESIS_FILE).exists() and search.has_original_disks(archived)
-        is_intact &= last_round is None
+        # Only a directory in which a coordinator ran until the end rules out a device's snapshot,
+        # and a node that was removed while it was stopped. With `last_round`, the operator doubts.
+        head_round = parse_progress(head_version or FIRST_VERSION).next_round_number
+        is_recent = head_version and head_round + 1 >= next_round
+        is_intact = is_recent and last_round is None and search.has_original_disks(archived)
         if min_round > next_round:
             problem = f"it ends before round {next_round}, but {min_round} has opened"
         elif settlement_count > len(archived.ledger.settlement_slots):
             problem = f"it ends before settlement {settlement_count}"
-        elif record.log_version > get_log_version(search.list_versions()):
+        elif record.log_version > log_version:
             problem = "an operator's command has seen a later state of it"
         elif doubt and not (is_intact or options.is_archive_current):
             problem = doubt
@@ -104,13 +107,15 @@ def bound_lost_history(
                 "these copies were written until the pool stopped and no disk was rolled back. "
                 "Otherwise, start any stopped storage nodes and retry"
             )
+        elif head_version > log_version:
+            problem = "a coordinator has archived a later state; these are rolled-back or lagging"
         else:
             return LostHistory(
                 next_round,
                 is_complete=True,
                 is_unproven=doubt is not None,
                 keeps_credentials=True,
-                may_lack_blobs=not search.has_state_on_node(),
+                may_lack_blobs=search.may_lack_blobs(archived),
                 open_round=archived.open_round,
             )
     if last_round is None:

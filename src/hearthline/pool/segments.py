@@ -119,11 +119,16 @@ def mark_segment_never_added(pool_path: Path, segment: DataSegment, lost_batch_c
 
 
 def count_skipped_batches(pool_path: Path, segment: DataSegment, lost_batch_count: int) -> int:
-    """Return how many batches of the unlogged `segment` are not fresh."""
+    """Return how many batches of the unlogged `segment` may not be fresh.
+
+    After a false `--never-added`, the same files give the same batches, of which lost rounds have
+    disclosed the first. The statement therefore only limits their skip to half of the segment.
+    """
     record = find_segment_record(pool_path, segment)
     if record and record.has_reused_text:  # only `reuse_held_out` then draws them
         return segment.held_out_batch_count
-    return max(0, lost_batch_count - (record.prior_lost_batch_count if record else 0))
+    prior_count = min(lost_batch_count, record.prior_lost_batch_count if record else 0)
+    return lost_batch_count - prior_count + min(prior_count, segment.held_out_batch_count // 2)
 
 
 def mark_segments_logged(pool_path: Path, logged: Sequence[DataSegment]) -> None:
