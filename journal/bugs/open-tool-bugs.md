@@ -1,27 +1,15 @@
 # Open bugs of the tools
 
-Testers who did not write the code found these 25 bugs on running pools. None is fixed. Each has a
+Testers who did not write the code found these bugs on running pools. Each is open, and has a
 test that asserts the right behavior and is expected to fail, in `test_open_tool_bugs.py` of the
 given directory under `tests/`.
 
 | Name | Trigger and effect | Cause | Test |
 |---|---|---|---|
-| `watch-ignores-special-token-labels` | The answers are labels that the tokenizer has as special tokens. `watch --evaluate` counts every wrong label as a match. | `AnswerGenerator` decodes both answers with `skip_special_tokens=True`, and compares two empty texts. | `operations/`: `test_different_special_tokens_do_not_match` |
-| `watch-keeps-lost-job` | A restore loses a job, and the next job gets its number. A running `watch --evaluate` measures the new adapters on the lost job's base model. | `ModelFollower` and `ModelEvaluator` compare job numbers instead of digests. | `operations/`: `test_follower_fetches_the_job_that_has_a_lost_jobs_number`, `test_evaluator_loads_the_job_that_has_a_lost_jobs_number` |
-| `numba-disable-jit` | With `NUMBA_DISABLE_JIT=1`, kernels give wrong values or raise `OverflowError`, and a validator's self-test still passes. | `compile_kernel` then returns plain Python functions, in which NumPy does not widen small integers. | `protocol/`: `test_packing_is_lossless_or_refused_without_the_compiler` |
-| `worker-check-ignores-processes` | `worker --check --processes 1024` qualifies a machine that lacks the memory. | `start_worker` does not pass the count to `assess_machine`. | `operations/`: `test_worker_check_counts_the_memory_of_all_processes` |
-| `forecast-understates-rounds` | With three validators, `pool forecast` and `status` report a third or less of the remaining rounds. | `remaining_round_count` divides by the most batches per round; a round uses `compute_gradient_batch_count` + 1. | `protocol/`: `test_remaining_round_count_falls_by_one_per_round_with_three_validators` |
-| `worker-processes-import-working-directory` | The working directory has a script named like a module. Each child of `worker --processes` runs it, and fails. | `_run_worker_processes` starts `python -m hearthline` without `-P`. | `worker/`: `test_child_imports_nothing_from_the_working_directory` |
-| `worker-processes-child-killed` | A child of `worker --processes` gets SIGKILL. Nothing is logged. | `run_child_processes` waits for the children in order, and reads their exit codes at the end. | `worker/`: `test_killed_child_is_logged` |
-| `killed-worker-process-stays-down` | That child is not restarted, and a supervisor sees no exit. Its key stops earning. | The same. | `worker/`: `test_killed_child_is_restarted_or_fails_the_command` |
-| `numba-cache-corrupt` | An index file in numba's cache is empty, as after a power loss. A node exits at each start with only `Aborted!`. | `compile_kernel` does not catch `EOFError`, which typer reports as an abort. | `protocol/`: `test_kernel_is_compiled_again_if_its_cache_index_is_empty` |
 | `former-coordinator-address-stops-nodes` | Another pool uses a removed coordinator's address. Storage nodes and workers exit with "the URLs belong to different pools". | `CoordinatorTransport` only adds URLs, and no retry catches the error of `_check_headers`. | `client/`: `test_url_that_now_serves_another_pool_is_skipped` |
-| `list-change-reverts-listen-address` | Each coordinator's own `pool.toml` has an edited `listen`. Another coordinator's join reverts it, and the next restart fails. | The logged list has one coordinator's view of every table, and `write_coordinators` replaces each that differs. | `coordinator/`: `test_added_coordinator_leaves_the_local_listen_address` |
 | `apply-lists-invited-storage-node` | `pool apply` lists a storage node that has only been invited. A pool with one node then lacks its write quorum. | `invite_node` writes the table to `pool.toml`, and `apply_config` logs every table. | `coordinator/`: `test_apply_does_not_list_a_storage_node_before_it_joins` |
 | `cache-lock-blocks-other-pools` | Two pools share a base model and a cache. One pool's storage outage hangs the other's clients. | `AssetCache._download_file` holds the file's lock through unlimited retries, and `lock_file` has no timeout. | `client/`: `test_stalled_download_does_not_block_another_pool_that_shares_the_cache` |
 | `sigint-waits-for-update-file` | After SIGINT, a worker computes its update file for up to half a commit window, and then discards it. | Nothing cancels the thread of `build_file`, which `asyncio.Runner.close` joins. | `worker/`: `test_cancelled_submission_starts_no_further_pass` |
-| `push-deletes-foreign-files` | A second `export --push` deletes the owner's files, such as `eval_results.json`. | `push_export` deletes by suffix; the marker file does not list what a push wrote. | `operations/`: `test_second_push_keeps_the_owners_files` |
-| `push-to-public-repository` | A first push to an empty public repository publishes the model without a note. | `prepare_repository` does not read an existing repository's `private`. | `operations/`: `test_first_push_to_a_public_repository_is_refused_or_noted` |
 | `restore-lists-bucket-root` | The S3 key has access only under the pool ID. A restore from `s3://BUCKET` fails with a retryable `GenericError`; `s3://BUCKET/POOL_ID` works. | `add_bucket` lists the bucket's root, and `convert_errors` omits the server's 403. | `operations/`: `test_denied_listing_of_the_bucket_asks_for_the_pool_id` |
 | `join-token-uses-operator-clock` | The operator's clock is wrong. A join token has already expired, or outlasts its lifetime. | `create_join_token` computes the expiry with the operator's clock, and `_find_grant` compares it with the coordinator's. | `coordinator/`: `test_join_token_works_if_the_operators_clock_is_behind` |
 | `stop-after-pause-blocks-upgrade` | The pool stops within about a second of `pool pause --wait`. The next release refuses to start, as if a round were open. | `confirm_round` defers the checkpoint to the next log record, and a shutdown writes none. | `coordinator/`: `test_database_that_closes_after_a_final_round_has_its_checkpoint` |
@@ -34,8 +22,6 @@ given directory under `tests/`.
 
 ## What the tests leave out
 
-- `numba-disable-jit`: the test's kernel raises `OverflowError`. The kernels that give wrong values
-  have the same cause, but no test.
 - `stop-after-pause-blocks-upgrade`: the test closes a replica's database, because a real shutdown
   races with the next log record. It runs no earlier release. A fix in the node's shutdown or in
   `pause --wait` must add its step to the test.

@@ -6,7 +6,6 @@ from contextlib import closing
 from types import SimpleNamespace
 
 import pytest
-from msgspec.structs import replace
 from nacl.signing import SigningKey
 
 from devtools.simulation import world
@@ -17,9 +16,6 @@ from hearthline.coordinator.database import Database
 from hearthline.coordinator.formats import Proposal
 from hearthline.coordinator.replica import Replica
 from hearthline.operations.join_tokens import parse_join_token
-from hearthline.pool.config import build_local_config, read_config, write_config
-from hearthline.pool.config_editing import write_coordinators
-from hearthline.pool.coordinator_list import CoordinatorList
 from hearthline.protocol.crypto import Signed, get_public_key, sign_message
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from hearthline.protocol.parameters import Parameters
@@ -62,17 +58,6 @@ async def test_apply_does_not_list_a_storage_node_before_it_joins(cluster):
     await run_pool_command(cluster, "add-storage", "storage-1", find_free_url(), "--join-token")
     await run_pool_command(cluster, "apply")
     assert [node.name for node in (await cluster.client.get_pool()).storage_nodes] == ["storage-0"]
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="list-change-reverts-listen-address")
-def test_added_coordinator_leaves_the_local_listen_address(tmp_path):
-    config, path = build_local_config(4), tmp_path / "pool.toml"
-    first, second, third, _ = logged_nodes = config.coordinators
-    proxied = replace(first, listen="127.0.0.1:1")
-    write_config(path, replace(config, coordinators=(proxied, second, third)))
-    write_coordinators(path, CoordinatorList(1, logged_nodes))
-    addresses = {node.name: node.listen for node in read_config(path).coordinators}
-    assert addresses[proxied.name] == proxied.listen
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="nested-stream-frame-fills-log")

@@ -2,8 +2,11 @@ import numpy as np
 import pytest
 
 from devtools.simulation import world
+from devtools.simulation.attack_model import CertificationModel
+from devtools.simulation.vetted_attacks import Attack
 from hearthline.operations.plan import compute_plan
 from hearthline.operations.plan_loads import Deployment, compute_backlog_s
+from hearthline.operations.risk import compute_false_weight_bound
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.parameters import Parameters
@@ -147,13 +150,19 @@ def test_vesting_waits_match_a_simulated_pool():
 def test_plan_states_the_bound_on_false_weight_and_its_cost():
     plan = invoke_json("plan", "--workers=100000", "--update-mb=2", "--batch-sequence-count=16")
     certification = plan["certification"]
-    assert certification["max_false_weight_share"] == pytest.approx(0.0011, abs=0.00005)
+    assert certification["max_false_weight_share"] == pytest.approx(0.00225, abs=0.00005)
     assert (certification["sample_count"], certification["auditors_per_sample"]) == (98, 4)
     assert certification["replay_s_per_validator"] < 420 - 21
     assert plan["newcomer_capacity"] < 100_000 <= plan["capacity"]
-    assert "at most 0.11% in the long run" in " ".join(invoke_command("plan").stdout.split())
+    assert "up to 0.22% in the long run" in " ".join(invoke_command("plan").stdout.split())
     output = invoke_command("plan", "--set=training.mode=open").stdout
     assert "open training has no certification" in " ".join(output.split())
+
+
+def test_false_weight_covers_the_simulated_attack_with_short_shards():
+    attack = Attack(0.3, 0.007, "partial", 4)
+    share, _ = CertificationModel(400, 20_000, 1.5, 0).estimate_false_weight(attack, 50_000)
+    assert 0.8 < share / compute_false_weight_bound(Parameters()) <= 1
 
 
 def test_plan_states_its_measured_error():

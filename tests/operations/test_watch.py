@@ -1,6 +1,7 @@
 """`watch`, on an in-process substitute for a pool."""
 
 from types import SimpleNamespace
+from unittest.mock import AsyncMock, Mock
 
 import numpy as np
 import pytest
@@ -9,8 +10,9 @@ from peft import PeftModel, get_peft_model_state_dict
 from safetensors.torch import save_file
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
-from hearthline.model.answers import Answer
+from hearthline.model.answers import Answer, AnswerGenerator, Example
 from hearthline.model.corpus.options import CorpusOptions
+from hearthline.model.presets import get_preset_directory
 from hearthline.operations.evaluation import ModelEvaluator
 from hearthline.operations.user_commands import run_user_command
 from hearthline.operations.watch import ModelFollower, PublishedModel
@@ -189,3 +191,57 @@ def test_values_reach_a_command_as_text(tmp_path):
         run_user_command(command, {"name": value, "empty": None}, file)
     assert output_path.read_text() == value
     assert list(tmp_path.iterdir()) == [output_path]
+
+
+# A restore has lost the first job, and the next one has got its number.
+LOST_JOB, NEW_JOB = (
+    SimpleNamespace(number=2, digest=digest, initial_model=f"initial-{digest}") for digest in "ab"
+)
+
+
+async def test_follower_fetches_the_job_that_has_a_lost_jobs_number():
+    pool = ScriptedPool([(3, 2, "lost-model"), (9, 2, "new-model")], 1)
+    pool.fetch_round_job = AsyncMock(side_effect={3: LOST_JOB, 9: NEW_JOB}.get)
+    async for model in ModelFollower(pool, True, pytest.fail).iterate_models(3, False):
+        if model.round_number == 9:
+            break
+    assert model.job == NEW_JOB
+
+
+async def test_evaluator_loads_the_job_that_has_a_lost_jobs_number(tmp_path, monkeypatch):
+    path = write_json_lines(tmp_path / "test.jsonl", [{"text": "unused"}])
+    evaluator = ModelEvaluator(path, CorpusOptions(), tmp_path / "cache", "cpu", print)
+    monkeypatch.setattr(evaluator, "_load_job", load_job := AsyncMock(return_value=Mock()))
+    for job in (LOST_JOB, NEW_JOB):
+        await evaluator.evaluate_model(AsyncMock(), PublishedModel(job, None))
+    assert [call.args[1] for call in load_job.await_args_list] == [LOST_JOB, NEW_JOB]
+
+
+def test_different_special_tokens_do_not_match(tmp_path, monkeypatch):
+    base_directory, labels = get_preset_directory("tiny"), ["[Accept]", "[Reject]"]
+    tokenizer = AutoTokenizer.from_pretrained(base_directory)
+    tokenizer.add_tokens(labels, special_tokens=True)
+    tokenizer.save_pretrained(tmp_path)
+    label_ids, prompt_ids = tokenizer.convert_tokens_to_ids(labels), list(b"label:")
+    peft_class = Mock()
+    model = peft_class.from_pretrained().to().eval()
+    model.generate.return_value = torch.tensor([[*prompt_ids, label_ids[0]]] * 2)
+    monkeypatch.setattr("hearthline.model.answers.PeftModel", peft_class)
+    generator = AnswerGenerator(tmp_path, base_directory, "cpu")
+    answers = generator.generate_answers([Example(prompt_ids, [item]) for item in label_ids])
+    assert [answer.is_match for answer in answers] == [True, False]
+
+
+def test_label_that_the_template_names_is_kept_but_the_end_of_a_turn_is_not(tmp_path, monkeypatch):
+    base_directory, tokens = get_preset_directory("tiny"), ["[Accept]", "[Reject]", "[End]"]
+    tokenizer = AutoTokenizer.from_pretrained(base_directory)
+    tokenizer.add_tokens(tokens, special_tokens=True)
+    tokenizer.chat_template = "[Accept] or [Reject]?" + TEMPLATE.replace("\n", "[End]\n")
+    tokenizer.save_pretrained(tmp_path)
+    *label_ids, end_id = tokenizer.convert_tokens_to_ids(tokens)
+    monkeypatch.setattr("hearthline.model.answers.PeftModel", peft_class := Mock())
+    model = peft_class.from_pretrained().to().eval()
+    model.generate.return_value = torch.tensor([[ord("?"), label_ids[0]]] * 2)
+    examples = [Example([ord("?")], [item, end_id]) for item in label_ids]
+    answers = AnswerGenerator(tmp_path, base_directory, "cpu").generate_answers(examples)
+    assert answers == [Answer("?", label, "[Accept]") for label in tokens[:2]]

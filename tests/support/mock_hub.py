@@ -21,7 +21,7 @@ class MockHub(ThreadingHTTPServer):
         return f"{self.commit_count:040x}"
 
     def answer_request(self, path, body):
-        """Return the status and the JSON value of the response."""
+        """Return the status and the JSON value or bytes of the response."""
         if path == "/api/repos/create":
             request = json.loads(body)
             self.is_private = request.get("private") or request.get("visibility") == "private"
@@ -31,6 +31,8 @@ class MockHub(ThreadingHTTPServer):
         if path == _MODEL_PATH:
             siblings = [{"rfilename": name} for name in (".gitattributes", *self.files)]
             return 200, {"id": "owner/model", "sha": self.commit_id, "siblings": siblings}
+        if path.startswith(f"/owner/model/resolve/{self.commit_id}/"):
+            return 200, self.files[path.rpartition("/")[2]]
         if not self.is_writable:
             return 403, {"error": "the token cannot write"}
         if path == f"{_MODEL_PATH}/preupload/main":
@@ -60,13 +62,15 @@ class _Handler(BaseHTTPRequestHandler):
         status, value = 401, {"error": "invalid token"}
         if self.headers.get("Authorization") == f"Bearer {_TOKEN}":
             status, value = self.server.answer_request(self.path.partition("?")[0], body)
-        content = json.dumps(value).encode()
+        content = value if isinstance(value, bytes) else json.dumps(value).encode()
         self.send_response(status)
         self.send_header("Content-Length", str(len(content)))
+        self.send_header("ETag", f'"{self.server.commit_id}"')
+        self.send_header("X-Repo-Commit", self.server.commit_id)
         self.end_headers()
-        self.wfile.write(content)
+        self.wfile.write(b"" if self.command == "HEAD" else content)
 
-    do_GET = do_POST
+    do_GET = do_HEAD = do_POST
 
     def log_message(self, *arguments):
         pass
@@ -77,6 +81,8 @@ def serve_hub(monkeypatch):
     """Yield a `MockHub`, to which this process sends all of its hub requests."""
     with MockHub() as hub:
         monkeypatch.setattr("huggingface_hub.constants.ENDPOINT", hub.url)
+        template = hub.url + "/{repo_id}/resolve/{revision}/{filename}"
+        monkeypatch.setattr("huggingface_hub.constants.HUGGINGFACE_CO_URL_TEMPLATE", template)
         monkeypatch.setattr("huggingface_hub.constants.HF_HUB_OFFLINE", False)
         monkeypatch.setattr("huggingface_hub.constants.HF_HUB_DISABLE_TELEMETRY", True)
         monkeypatch.setenv("HF_TOKEN", _TOKEN)

@@ -42,8 +42,8 @@ def export_round(
         typer.Option(
             "--push",
             metavar="OWNER/NAME",
-            help="Upload the export to this Hugging Face repository; a new one is private. "
-            "Needs --adapter-only or --merged.",
+            help="Upload the export to this Hugging Face repository, which must be new or "
+            "private at the first push. Needs --adapter-only or --merged.",
         ),
     ] = None,
     cache_directory: CacheDirectoryOption = None,

@@ -188,7 +188,7 @@ def _print_summary(pool: "PoolDirectory", report: "DataReport", as_json: bool) -
 
     genesis, spec = pool.genesis, pool.genesis.model
     state, _ = load_initial_state(pool.genesis_json)
-    forecast = compute_forecast(state.remaining_round_count, state.parameters)
+    forecast = compute_forecast(state.forecast_round_count(spec), state.parameters)
     training = state.parameters.training
     token_count = genesis.data.training_sequence_count * spec.sequence_length
     _, update_size = build_update_header(spec, training.shard_sequence_count)

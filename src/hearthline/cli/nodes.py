@@ -220,6 +220,7 @@ def start_worker(
     if process_count > 1:
         threads = threads or max(1, _count_cores() // process_count)
         max_mbit = max_mbit and max_mbit / process_count
+    _configure_logging("worker", as_json, log_label)
     if process_count > 1 and not is_check:
         options = {
             "--cache-directory": cache_directory,
@@ -234,7 +235,6 @@ def start_worker(
         arguments = [url, *arguments, *["--json"] * as_json]
         raise typer.Exit(_run_worker_processes(arguments, directory, listen, process_count))
 
-    _configure_logging("worker", as_json, log_label)
     _logger.info("loading PyTorch")
 
     import asyncio
@@ -249,7 +249,13 @@ def start_worker(
         if threads:
             set_thread_count(threads)
         check = assess_machine(
-            urls, cache_directory=cache_directory, pool_id=pool_id, device=device, max_mbit=max_mbit
+            urls,
+            cache_directory=cache_directory,
+            pool_id=pool_id,
+            device=device,
+            max_mbit=max_mbit,
+            process_count=process_count,
+            core_count=_count_cores(),
         )
         if (result := run_until_signal(check)) is None:
             raise typer.Exit(ExitCode.INTERRUPTED)
@@ -294,7 +300,8 @@ def _run_worker_processes(
     commands = []
     for index in range(count):
         path = f"{directory.resolve()}-{index + 1}" if index else directory
-        command = [sys.executable, "-m", "hearthline", "worker", *arguments, f"--directory={path}"]
-        command.append(f"--log-label=process {index + 1}")
+        # Without -P, the working directory would come first in `sys.path`.
+        command = [sys.executable, "-P", "-m", "hearthline", "worker", *arguments]
+        command += [f"--directory={path}", f"--log-label=process {index + 1}"]
         commands.append(command + [f"--listen={host}:{int(port) + index}"] * bool(listen))
     return run_child_processes(commands)

@@ -153,8 +153,9 @@ def _describe_certification(plan: "Plan", parameters: "Parameters") -> dict[str,
         }
     return {
         "False weight": (
-            f"at most {certification.max_false_weight_share:.2%} in the long run, with 15% "
-            "colluding and 5% silent validators; none for keys that always cheat"
+            f"up to {certification.max_false_weight_share:.2%} in the long run for the best known "
+            "attack, with 30% of the keys, and 15% colluding and 5% silent validators; none for "
+            "keys that always cheat"
         ),
         "Sample": (
             f"{certification.sample_count:,} updates with {certification.auditors_per_sample} "

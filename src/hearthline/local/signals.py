@@ -1,13 +1,19 @@
 """Orderly shutdown of a node on SIGINT, SIGTERM or SIGHUP."""
 
 import asyncio
+import logging
 import os
 import signal
 import subprocess
+import time
 from collections.abc import Callable, Coroutine, Sequence
 from typing import Any, TypeVar
 
+from hearthline.timing import POLL_INTERVAL_S
+
 ResultT = TypeVar("ResultT")
+
+_logger = logging.getLogger(__name__)
 
 
 def run_until_signal(
@@ -60,7 +66,10 @@ def _add_signal_handler(signal_number: int, callback: Callable[[], None]) -> Non
 
 
 def run_child_processes(commands: Sequence[Sequence[str]]) -> int:
-    """Run `commands`, pass termination signals on to them, and return the first failure's code."""
+    """Run `commands`, pass termination signals on to them, and return the first failure's code.
+
+    A failure sends SIGTERM to the others, so that a supervisor of this process restarts them all.
+    """
     children: list[subprocess.Popen[bytes]] = []
     signal_numbers: list[int] = []
 
@@ -76,5 +85,20 @@ def run_child_processes(commands: Sequence[Sequence[str]]) -> int:
             children.append(subprocess.Popen(command))
             if signal_numbers:  # it arrived while the child started
                 children[-1].send_signal(signal_numbers[-1])
-    codes = [child.wait() for child in children]
-    return next((max(1, code) for code in codes if code and -code not in signal_numbers), 0)
+    exit_code, running = 0, dict(enumerate(children, 1))
+    while running:
+        time.sleep(POLL_INTERVAL_S)
+        for index, child in list(running.items()):
+            if (code := child.poll()) is None:
+                continue
+            del running[index]
+            if code and -code not in signal_numbers:
+                cause = f"exit code {code}" if code > 0 else _describe_signal(-code)
+                _logger.error("process %d has ended with %s; stopping the others", index, cause)
+                exit_code = exit_code or max(1, code)
+                forward_signal(signal.SIGTERM, None)
+    return exit_code
+
+
+def _describe_signal(number: int) -> str:
+    return next((item.name for item in signal.Signals if item == number), f"signal {number}")

@@ -25,6 +25,7 @@ from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.tokens import split_tokens
 
 _BATCH_SIZE = 16
+_SAMPLE_ANSWER = "Sample answer"
 _EXTRA_TOKEN_COUNT = 16  # that may be generated beyond the length of the expected answer
 
 
@@ -36,7 +37,7 @@ class Example(NamedTuple):
 
 
 class Answer(msgspec.Struct, frozen=True):
-    """A generated answer. The texts have no special tokens and no surrounding whitespace."""
+    """A generated answer. The texts have no token that ends a turn and no outer whitespace."""
 
     prompt: str
     expected: str
@@ -96,6 +97,23 @@ def group_examples(examples: Sequence[Example]) -> list[list[int]]:
     return batches
 
 
+def _list_delimiter_ids(tokenizer: Any) -> set[int]:
+    """Return the special tokens that delimit a text or end an answer. Any other can be a label."""
+    token_ids = {tokenizer.bos_token_id, tokenizer.eos_token_id, tokenizer.pad_token_id}
+    if tokenizer.chat_template:
+        messages = [
+            {"role": "user", "content": "Question"},
+            {"role": "assistant", "content": _SAMPLE_ANSWER},
+        ]
+        with explain_library_errors("cannot render the chat template"):
+            text = tokenizer.apply_chat_template(messages, tokenize=False)
+        suffix_ids = tokenizer.encode(text.rpartition(_SAMPLE_ANSWER)[2], add_special_tokens=False)
+        token_ids.update(
+            item for item in suffix_ids if not tokenizer.decode([item], skip_special_tokens=True)
+        )
+    return token_ids - {None}
+
+
 class AnswerGenerator:
     """Decodes greedily with the adapter export in `directory`, which it reads only once."""
 
@@ -114,6 +132,7 @@ class AnswerGenerator:
         with explain_library_errors(f"cannot load the model on the device {device}"):
             self._model: Any = PeftModel.from_pretrained(base, str(directory)).to(device).eval()
         self._device = device
+        self._delimiter_ids = _list_delimiter_ids(self._tokenizer)
 
     def load_adapter(self, path: Path) -> None:
         """Replace the adapter with the model file `path`, which must be of the same job."""
@@ -134,7 +153,7 @@ class AnswerGenerator:
             )
         return [
             Answer(
-                self._decode_tokens(example.prompt_ids),
+                self._tokenizer.decode(example.prompt_ids, skip_special_tokens=True).strip(),
                 self._decode_answer(example.answer_ids),
                 self._decode_answer(row[width : width + limit]),
             )
@@ -143,7 +162,5 @@ class AnswerGenerator:
 
     def _decode_answer(self, token_ids: list[int]) -> str:
         answer_ids = takewhile(lambda token_id: token_id not in self._stop_ids, token_ids)
-        return self._decode_tokens(list(answer_ids))
-
-    def _decode_tokens(self, token_ids: list[int]) -> str:
-        return str(self._tokenizer.decode(token_ids, skip_special_tokens=True)).strip()
+        content_ids = [item for item in answer_ids if item not in self._delimiter_ids]
+        return str(self._tokenizer.decode(content_ids)).strip()

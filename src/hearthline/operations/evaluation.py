@@ -38,7 +38,7 @@ class ModelEvaluator:
         self._cache_directory = cache_directory or get_default_cache_directory()
         self._device = device
         self._report_progress = report_progress
-        self._job_number = 0
+        self._job: Job | None = None
         self._generator: AnswerGenerator | None = None
         self._examples: list[Example] = []
         self._report_omissions(report)
@@ -47,10 +47,10 @@ class ModelEvaluator:
         """Return the answers of `model`, in the order of the file."""
         self._cache_directory.mkdir(parents=True, exist_ok=True)
         with TemporaryDirectory(dir=self._cache_directory, prefix="watch-") as name:
-            if self._generator is None or self._job_number != model.job.number:
+            if self._generator is None or self._job != model.job:
                 self._generator = None  # frees the base model of the job before
                 self._generator = await self._load_job(connection, model.job, Path(name, "export"))
-                self._job_number = model.job.number
+                self._job = model.job
             await connection.storage.download_blob(model.blob, path := Path(name, "model"))
             self._generator.load_adapter(path)
         answers: dict[int, Answer] = {}

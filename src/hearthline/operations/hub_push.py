@@ -1,14 +1,28 @@
 """Uploads an export to a model repository of the Hugging Face Hub."""
 
+import re
 from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import NamedTuple
 
 from huggingface_hub import CommitOperationAdd, CommitOperationDelete, HfApi
 
 from hearthline.model.hub import access_hub
 from hearthline.protocol.errors import HearthlineError
 
-_MARKER_FILE = ".hearthline"  # marks a repository whose model a push may replace
-_MODEL_SUFFIXES = (".safetensors", ".json", ".jinja", ".model", ".tiktoken", "merges.txt")
+_MARKER_FILE = ".hearthline"  # a heading, and then the name of each file of the last push
+# The marker of release 0.5.0 lists no file. These are the names that its exports can have.
+_UNLISTED_PATTERN = re.compile(
+    r"README\.md|merges\.txt|chat_template\.jinja|(adapter_model|model(-\d+-of-\d+)?)\.safetensors"
+    r"|(tokenizer|spiece|sentencepiece\.bpe)\.model|.*\.tiktoken|((adapter_|generation_|tokenizer_)?"
+    r"config|model\.safetensors\.index|tokenizer|vocab|added_tokens|special_tokens_map)\.json"
+)
+
+
+class _Repository(NamedTuple):
+    commit_id: str | None
+    pushed_names: set[str]  # of the files that the last push wrote
+    other_names: set[str]
 
 
 def prepare_repository(name: str) -> str:
@@ -18,7 +32,7 @@ def prepare_repository(name: str) -> str:
     """
     with access_hub(f"cannot create or read the hub repository {name!r}"):
         repository_id = HfApi().create_repo(name, private=True, exist_ok=True).repo_id
-        _list_replaceable_files(repository_id)
+        _read_repository(repository_id)
     return repository_id
 
 
@@ -30,27 +44,42 @@ def push_export(directory: Path, repository_id: str, message: str) -> str:
     """
     paths = {path.name: path for path in sorted(directory.iterdir())}
     with access_hub(f"the export in {directory} is complete, but pushing it failed"):
-        parent_commit, names = _list_replaceable_files(repository_id)
+        parent_commit, pushed_names, other_names = _read_repository(repository_id)
+        if names := other_names & paths.keys():
+            raise HearthlineError(f"it would replace {min(names)!r}, which no export wrote")
         operations: list[CommitOperationAdd | CommitOperationDelete] = [
-            CommitOperationDelete(name)
-            for name in sorted(names - paths.keys())
-            if "/" not in name and name.endswith(_MODEL_SUFFIXES)
+            CommitOperationDelete(name) for name in sorted(pushed_names - paths.keys())
         ]
         operations += [CommitOperationAdd(name, path) for name, path in paths.items()]
-        operations.append(CommitOperationAdd(_MARKER_FILE, b"Written by hearthline export.\n"))
+        marker = "\n".join(["Written by hearthline export.", *paths, ""])
+        operations.append(CommitOperationAdd(_MARKER_FILE, marker.encode()))
         commit = HfApi().create_commit(
             repository_id, operations, commit_message=message, parent_commit=parent_commit
         )
     return commit.commit_url
 
 
-def _list_replaceable_files(repository_id: str) -> tuple[str | None, set[str]]:
-    """Return the latest commit and its files, or raise if those are not from an earlier push."""
+def _read_repository(repository_id: str) -> _Repository:
+    """Return the latest commit and its files. A first push needs an empty, private repository."""
     info = HfApi().model_info(repository_id)
-    names = {sibling.rfilename for sibling in info.siblings or ()}
-    if _MARKER_FILE not in names and (other_names := names - {".gitattributes"}):
+    names = {sibling.rfilename for sibling in info.siblings or ()} - {".gitattributes"}
+    if _MARKER_FILE in names:
+        with TemporaryDirectory() as directory:
+            path = HfApi().hf_hub_download(
+                repository_id, _MARKER_FILE, revision=info.sha, cache_dir=directory
+            )
+            listed_names = Path(path).read_text().splitlines()[1:]
+        listed_names = listed_names or [name for name in names if _UNLISTED_PATTERN.fullmatch(name)]
+        pushed_names = names.intersection(listed_names)
+        return _Repository(info.sha, pushed_names, names - pushed_names)
+    if names:
         raise HearthlineError(
-            f"{repository_id} has files that no export wrote, such as {min(other_names)!r}; "
+            f"{repository_id} has files that no export wrote, such as {min(names)!r}; "
             "push to a new or empty repository"
         )
-    return info.sha, names
+    if info.private is False:
+        raise HearthlineError(
+            f"{repository_id} is public; push to a new or private repository, and then change its "
+            "visibility"
+        )
+    return _Repository(info.sha, set(), set())

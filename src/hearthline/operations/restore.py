@@ -300,8 +300,8 @@ def _install_state(
         files.write_atomically(pool_path / layout.SECRET_FILE, secret_text, 0o600)
     logged, nodes = CoordinatorList.from_log(state.membership), inputs.config.coordinators
     is_later = logged.version > (inputs.config.coordinators_version or 0)
-    if is_later and len(nodes) > 1 and set(nodes) <= set(logged.nodes):  # some have joined since
-        nodes = logged.nodes
+    if is_later and len(nodes) > 1 and set(nodes) <= set(logged.merge_nodes(inputs.config)):
+        nodes = logged.nodes  # some have joined since
     write_coordinators(config_path, CoordinatorList(logged.version, nodes))
     for node in nodes:
         path = pool_path / layout.NODES_DIRECTORY / node.name / DATABASE_FILE_NAME
@@ -346,7 +346,7 @@ def _build_result(
         state.final_round_number,
         state.next_round_number,
         history.is_complete,
-        state.remaining_round_count,
+        state.forecast_round_count(state.list_jobs(inputs.genesis)[-1].model),
         max([usage.lost_batch_count, *skip_counts]),
         sorted(key for key, stake in state.stakes.items() if stake.unconfirmed),
         list_missing_files(inputs, state, pool_path),

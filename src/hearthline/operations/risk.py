@@ -2,8 +2,12 @@
 
 from math import comb
 
+from hearthline.protocol.committees.sample_rules import COLLUDING_PERCENT, plan_samples
 from hearthline.protocol.parameters import Parameters
-from hearthline.protocol.scoring.rules import MAX_WEIGHT_PERCENT
+
+_ATTACKER_KEY_PERCENT = 30
+_FALSE_WEIGHT_RATIO = 1.5  # of the largest weight to the mean one, as measured
+_LARGE_VALIDATOR_COUNT = 400  # colluders among fewer validators capture fewer samples
 
 
 def compute_vote_risk(parameters: Parameters, validator_count: int, colluder_count: int) -> float:
@@ -17,11 +21,19 @@ def compute_vote_risk(parameters: Parameters, validator_count: int, colluder_cou
 
 
 def compute_false_weight_bound(parameters: Parameters) -> float:
-    """Return the largest long-run share of false weight; journal/certification.md derives it."""
+    """Return the long-run share of false weight of the best known attack.
+
+    The attacker's other keys send short shards, which take samples but add no weight, and cheat
+    when all of their auditors collude. journal/bugs/plan-understates-false-weight.md checks this.
+    """
 
     def compute_share(false_share: float) -> float:
         escape_probability = (1 - false_share) ** parameters.certification_size
         round_count = 1 + parameters.fallback_rounds * (1 - escape_probability)
-        return MAX_WEIGHT_PERCENT / 100 * false_share * escape_probability / round_count
+        return _FALSE_WEIGHT_RATIO * false_share * escape_probability / round_count
 
-    return max(compute_share(0.99**exponent) for exponent in range(2000))
+    share = max(compute_share(0.99**exponent) for exponent in range(2000))
+    key_share = _ATTACKER_KEY_PERCENT / 100
+    auditor_count = plan_samples(parameters, _LARGE_VALIDATOR_COUNT).auditor_count
+    capture_probability = (COLLUDING_PERCENT / 100) ** auditor_count
+    return (share + _FALSE_WEIGHT_RATIO * key_share * capture_probability) / (1 - key_share)

@@ -74,16 +74,19 @@ class ModelFollower:
             partial(self._fetch_headers, next_round, is_latest_only)
         ):
             for header in headers:
-                if job is None or job.number != header.job_number:
+                if job and (job.number, blob) == (header.job_number, header.model):
+                    continue
+                # A restore can lose a job, whose number another one then gets.
+                request = partial(connection.fetch_round_job, header.round_number)
+                if (round_job := await self.retry_request(request)) != job:
                     has_missed_start = job is None or is_latest_only
-                    request = partial(connection.fetch_round_job, header.round_number)
-                    job, blob = await self.retry_request(request), None
+                    job, blob = round_job, None
                     if not has_missed_start:
                         blob = job.initial_model
                         yield PublishedModel(job, None)
                 if header.model != blob:
                     blob = header.model
-                    yield PublishedModel(job, header)
+                    yield PublishedModel(round_job, header)
             next_round = headers[-1].round_number + 1
 
     async def _fetch_headers(self, first_round: int, is_latest_only: bool) -> list[RoundHeader]:

@@ -218,15 +218,14 @@ def write_coordinators(path: Path, coordinators: CoordinatorList) -> None:
     config = read_config(path)
     if coordinators.version <= (config.coordinators_version or 0):
         return
+    nodes = coordinators.merge_nodes(config)
     with _edit_document(path) as document:
         tables = document["coordinators"]
         tables.extend(
-            build_table(node).add(tomlkit.nl())
-            for node in coordinators.nodes
-            if node not in config.coordinators
+            build_table(node).add(tomlkit.nl()) for node in nodes if node not in config.coordinators
         )
         for index, node in reversed(list(enumerate(config.coordinators))):
-            if node not in coordinators.nodes:
+            if node not in nodes:
                 del tables[index]
         document["coordinators_version"] = coordinators.version
 

@@ -29,4 +29,15 @@ class CoordinatorList(msgspec.Struct, frozen=True):
         """Return `config` with this list, unless its own is as recent."""
         if self.version <= (config.coordinators_version or 0):
             return config
-        return replace(config, coordinators=self.nodes, coordinators_version=self.version)
+        nodes = self.merge_nodes(config)
+        return replace(config, coordinators=nodes, coordinators_version=self.version)
+
+    def merge_nodes(self, config: PoolConfig) -> tuple[CoordinatorConfig, ...]:
+        """Return `nodes` with the bind addresses of `config`, which a machine may have edited."""
+        tables = {(item.name, item.url, item.internal_url): item for item in config.coordinators}
+
+        def merge_node(node: CoordinatorConfig) -> CoordinatorConfig:
+            table = tables.get((node.name, node.url, node.internal_url), node)
+            return replace(node, listen=table.listen, internal_listen=table.internal_listen)
+
+        return tuple(map(merge_node, self.nodes))

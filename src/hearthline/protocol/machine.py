@@ -253,7 +253,7 @@ class StateMachine:
 
     def get_status(self) -> Status:
         """Return the status at the time of the last batch."""
-        return build_status(self.pool, self._round, self.get_down_storage_nodes())
+        return build_status(self.pool, self.spec, self._round, self.get_down_storage_nodes())
 
     def get_opening(self) -> RoundOpening | None:
         """Return the opening of the open round."""

@@ -16,6 +16,7 @@ from hearthline.protocol.genesis import (
     DataSegment,
     Genesis,
     Job,
+    ModelSpec,
     StorageNode,
     count_training_sequences,
 )
@@ -28,6 +29,7 @@ from hearthline.protocol.rounds.fallback import FallbackState
 from hearthline.protocol.rounds.slow_links import SlowLinks
 from hearthline.protocol.rounds.storage_health import StorageHealth
 from hearthline.protocol.scoring.measurements import Measurement, Reference
+from hearthline.protocol.scoring.rules import compute_gradient_batch_count
 from hearthline.protocol.training.procedure import ReplayTest, ScheduleState
 from hearthline.protocol.training.stopping import TrainingProgress
 from hearthline.protocol.version import PROTOCOL_VERSION
@@ -97,8 +99,20 @@ class PoolState(msgspec.Struct, kw_only=True):
 
     @property
     def remaining_round_count(self) -> int:
-        """The number of rounds that the unused held-out batches can serve."""
+        """The fewest rounds that the unused held-out batches serve, with any validators."""
         return self.batch_usage.count_usable_batches(self.data) // self.batches_per_round
+
+    def forecast_round_count(self, spec: ModelSpec, validator_count: int | None = None) -> int:
+        """Return the rounds that those batches serve, by default with the active validators.
+
+        Few validators use fewer than `batches_per_round`, but a round opens only with that many.
+        """
+        if self.protocol_version == 1:
+            return self.remaining_round_count
+        validator_count = validator_count or len(self.get_active_validators())
+        used_count = compute_gradient_batch_count(spec, self.parameters, validator_count) + 1
+        spare_count = self.batch_usage.count_usable_batches(self.data) - self.batches_per_round
+        return max(0, spare_count // used_count + 1)
 
     @property
     def awaits_evaluation(self) -> bool:

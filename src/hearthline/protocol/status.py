@@ -1,5 +1,6 @@
 """The public status of a pool."""
 
+from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.pool_state import PoolState
 from hearthline.protocol.records import (
     Deadlines,
@@ -9,13 +10,16 @@ from hearthline.protocol.records import (
 from hearthline.protocol.rounds.round import Round
 
 
-def build_status(pool: PoolState, round_: Round | None, down_nodes: tuple[str, ...]) -> Status:
+def build_status(
+    pool: PoolState, spec: ModelSpec, round_: Round | None, down_nodes: tuple[str, ...]
+) -> Status:
     """Return the status of `pool` and its open round, with the storage nodes `down_nodes` down."""
     deadlines = round_.windows.deadlines if round_ else Deadlines(0, 0, 0, 0)
     is_training = round_ is not None and round_.opening.capacity > 0
     slow_names, worker_count = set(pool.get_slow_storage_nodes()), len(pool.established.standings)
     reported = pool.slow_links.list_reported_nodes(pool.storage_nodes, worker_count, pool.time_ms)
     reported_names = set(reported).difference(slow_names, down_nodes)
+    validator_count = len(round_.opening.validators) if round_ else None
     return Status(
         protocol_version=pool.protocol_version,
         version=pool.status_version,
@@ -53,7 +57,7 @@ def build_status(pool: PoolState, round_: Round | None, down_nodes: tuple[str, .
         fallback_round_count=pool.fallback.round_count,
         audit_warning=pool.audit_warning,
         lost_rounds=pool.lost_rounds,
-        remaining_round_count=pool.remaining_round_count,
+        remaining_round_count=pool.forecast_round_count(spec, validator_count),
         waiting_for=round_.describe_delay() if round_ else pool.get_opening_blocker(),
         extensions=round_.windows.extensions if round_ else (),
         is_overdue=round_ is not None and round_.overdue_ms >= 0,

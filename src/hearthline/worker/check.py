@@ -96,8 +96,13 @@ async def assess_machine(
     pool_id: Digest | None = None,
     device: str = "cpu",
     max_mbit: float | None = None,
+    process_count: int = 1,
+    core_count: int = 1,
 ) -> MachineCheck:
-    """Download the current job's base model, and run the checks of a joining worker."""
+    """Download the current job's base model, and run the checks of a joining worker.
+
+    The result is that of each of `process_count` workers that share `core_count` cores.
+    """
     async with connect_pool(urls, pool_id, max_mbit) as connection:
         coordinator, home = connection.coordinator, connection.home
         status, parameters = await home.get_status(), await coordinator.get_parameters()
@@ -138,7 +143,9 @@ async def assess_machine(
         elif rate is not None and update_size > rate * parameters.reveal_window_ms / 1000:
             result.problems.append("an update would miss the reveal deadline on this uplink")
         try:
-            await _measure_training(job, parameters, coordinator, result)
+            slowdown = max(1, process_count / core_count)
+            await _measure_training(job, parameters, coordinator, result, slowdown)
+            _check_memory(result, process_count)
         except RefusedError:
             raise
         except HearthlineError as error:
@@ -150,8 +157,23 @@ async def assess_machine(
     return result
 
 
+def _check_memory(result: MachineCheck, process_count: int) -> None:
+    """Add a problem unless the other processes fit beside this one. They share its libraries."""
+    memory = psutil.Process().memory_info()
+    size = (process_count - 1) * (memory.rss - getattr(memory, "shared", 0))
+    if size > (available_size := psutil.virtual_memory().available):
+        result.problems.append(
+            f"{process_count - 1} further processes need {size / 1e9:.1f} GB of memory, but only "
+            f"{available_size / 1e9:.1f} GB is available"
+        )
+
+
 async def _measure_training(
-    job: WorkerJob, parameters: Parameters, coordinator: CoordinatorClient, result: MachineCheck
+    job: WorkerJob,
+    parameters: Parameters,
+    coordinator: CoordinatorClient,
+    result: MachineCheck,
+    slowdown: float,
 ) -> None:
     await job.load_model()
     await job.check_machine(parameters, coordinator)
@@ -162,7 +184,7 @@ async def _measure_training(
         for _ in range(_TIMED_PASS_COUNT)
     ]
     sequence_s, procedure = (
-        statistics.median(times_s),
+        slowdown * statistics.median(times_s),
         compute_procedure(parameters, ScheduleState()),
     )
     window_ms, step_size = parameters.commit_window_ms, procedure.training_batch_size
