@@ -6,8 +6,6 @@
 
 | Name | Trigger and effect | Cause | Directory, and what the test shows |
 |---|---|---|---|
-| `ledger-readers-block-settle` | With 20,000 unsettled keys, `GET /v1/settlements` takes 0.25 s and needs no key. `settle` and the archive's checkpoints wait for all queued reads. | All share the unbounded queue of `_bulk_reader` in `coordinator/database.py`. | `coordinator`: neither proceeds during one blocked read. |
-| `settle-download-times-out` | A settlement's download takes over 30 s; 67,887 payments had 88 MB. The ledger counts it as paid, no CSV file exists, and each later `settle` fails alike. | `send_request` in `client/coordinator_transport.py` limits the whole request instead of its silence. | `coordinator`: a steady download of 2 s fails with a timeout of 1 s. |
 | `pattern-change-blocks-settle` | `payout_address_pattern` refuses about 70,000 unpaid addresses. Each `settle` fails with `too_large`, so nobody is paid. | `_add_refused_addresses` in `coordinator/submissions.py` puts all their digests into one entry, whose limit is 1 MiB. | `coordinator`: 72,000 such rows block a valid address. |
 | `outage-disables-garbage-collection` | The quorum is lost while a round ends. The remaining coordinator grows by 850 MB an hour. | `coordinator/critical_path.py` pauses the collector by the state machine's time, which then stands still. | `coordinator`: it is still off after 600 s of a mock clock. |
 | `removed-coordinator-stays-voter` | Two of five coordinators are down, and one is replaced. One restart then halts the pool, which does not resume when that coordinator returns. | `remove_unlisted_members` in `coordinator/replication/membership.py` waits for every listed coordinator, so the quorum is four of six. | `replication`: with four serving, the member stays. |
@@ -23,5 +21,3 @@
 | `three-silent-nodes-delay-reveal` | A worker tries three silent storage nodes of one site in a row at the commit deadline. An upload that needs its whole window is late. | `client/home_transport.py` [waits for each timeout in turn](two-silent-homes-delay-reveal.md). | `client`: a poll and three timeouts take 10 s, against a margin of 5 s. |
 | `small-pool-keeps-low-quorum` | A pool begins with under six validators. Further ones are refused until the operator raises `quorum_size`. | `operations/init.py` stores a majority of the first validators, and `protocol/committees/sizes.py` raises a quorum only with its committee. | `protocol`: a pool that grows from two to seven keeps a quorum of two. |
 
-In 0.5.0, 1,000 readers of the ledger also kept the next round from opening, for over 71 s. Since [the log is archived](../log-archive.md), an opening does not
-wait for a round's object: under that load, 32 rounds each opened within 0.4 s. `test_rounds_open_during_a_public_read_of_the_ledger` passes.

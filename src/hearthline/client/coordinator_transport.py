@@ -108,11 +108,9 @@ class CoordinatorTransport:
         if self.pool_id is None and len(self.urls) > 1:
             await asyncio.gather(*map(self._check_identity, self.urls))
         failures: dict[str, str] = {}
-        if self._timeout_s is None:
-            return await self._repeat_request(request, decode, failures)
         try:
-            async with asyncio.timeout(self._timeout_s):
-                return await self._repeat_request(request, decode, failures)
+            async with asyncio.timeout(self._timeout_s) as total_timeout:
+                return await self._repeat_request(request, decode, failures, total_timeout)
         except TimeoutError:
             self._demote_url(self.urls[0])
             raise RefusedError(
@@ -140,7 +138,11 @@ class CoordinatorTransport:
                 await read_response(response)
 
     async def _repeat_request(
-        self, request: Request, decode: Callable[[bytes], T], failures: dict[str, str]
+        self,
+        request: Request,
+        decode: Callable[[bytes], T],
+        failures: dict[str, str],
+        total_timeout: asyncio.Timeout,
     ) -> T:
         """Make one attempt at a time, and keep the latest reason of each target in `failures`."""
         timeout_s = COORDINATOR_TIMEOUT_S * (_BULK_TIMEOUT_FACTOR if request.is_bulk else 1)
@@ -149,7 +151,7 @@ class CoordinatorTransport:
             target, streams = self.urls[0], self.streams
             try:
                 if streams is None or not streams.is_accepted or request.is_bulk:
-                    return decode(await self._fetch_body(target, request, timeout_s))
+                    return decode(await self._fetch_body(target, request, timeout_s, total_timeout))
                 target, call = "stream", (request.path, request.body, request.signature)
                 wait_s = request.wait_ms / 1000
                 return decode(await streams.send_call(*call, wait_s, request.is_urgent))
@@ -168,7 +170,10 @@ class CoordinatorTransport:
                 self._next_warning_s = time.monotonic() + REPORT_INTERVAL_S
                 _logger.warning("retrying: %s", _describe_failures(request, failures))
 
-    async def _fetch_body(self, url: str, request: Request, timeout_s: float) -> bytes:
+    async def _fetch_body(
+        self, url: str, request: Request, timeout_s: float, total_timeout: asyncio.Timeout
+    ) -> bytes:
+        """While a bulk response arrives, only `timeout_s` of silence ends it."""
         headers = dict(self._headers)
         if request.signature:
             headers[SIGNATURE_HEADER] = request.signature
@@ -187,7 +192,14 @@ class CoordinatorTransport:
         ):
             header_timeout.reschedule(None)
             self._check_headers(url, response.headers)
-            return await read_response(response)
+            if not (request.is_bulk and response.ok):
+                return await read_response(response)
+            deadline = total_timeout.when()
+            total_timeout.reschedule(None)
+            try:
+                return await read_response(response)
+            finally:
+                total_timeout.reschedule(deadline)
 
     async def _check_identity(self, url: str) -> None:
         try:

@@ -136,6 +136,23 @@ class TaskCache(Generic[T]):
         return value
 
 
+class SharedComputation(Generic[T]):
+    """Runs one computation at a time, whose result serves every call that preceded its start."""
+
+    def __init__(self) -> None:
+        self._lock = asyncio.Lock()
+        self._call_count = 0
+        self._result: tuple[int, T] | None = None  # with the `_call_count` at its start
+
+    async def get_value(self, compute: Callable[[], Coroutine[Any, Any, T]]) -> T:
+        """Return the result of a `compute` that has started after this call."""
+        number = self._call_count = self._call_count + 1
+        async with self._lock:
+            if self._result is None or self._result[0] < number:
+                self._result = (self._call_count, await compute())
+            return self._result[1]
+
+
 class StallDetector:
     """Notices blocking calls that do not return. `description` names one of them."""
 

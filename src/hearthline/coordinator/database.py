@@ -12,7 +12,7 @@ from collections.abc import AsyncIterator, Callable, Iterable
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from pathlib import Path
-from typing import TypeVar, TypeVarTuple
+from typing import Literal, TypeVar, TypeVarTuple, get_args
 
 from hearthline.coordinator.changes import Changes, LedgerChange, read_snapshot, write_changes
 from hearthline.coordinator.concurrency import StallDetector, Waiters
@@ -27,6 +27,7 @@ from hearthline.timing import CHECK_INTERVAL_S, MAX_RETRY_DELAY_S
 
 T = TypeVar("T")
 Arguments = TypeVarTuple("Arguments")
+ReaderName = Literal["internal", "history"]  # for the archive and entries; for `settle` to read
 
 DATABASE_FILE_NAME = "coordinator.db"
 MAX_BUFFERED_ROUNDS = 4
@@ -81,6 +82,7 @@ class Database:
         self._reader = _ConnectionThread(path)
         self._bulk_reader = _ConnectionThread(path)
         self._snapshot_reader = _ConnectionThread(path)
+        self._reserved_readers = {name: _ConnectionThread(path) for name in get_args(ReaderName)}
         self.durable_index = 0
         self.earliest_write_time = 0.0  # of a buffered round; monotonic
         self._changes = Changes()
@@ -91,7 +93,8 @@ class Database:
 
     def close(self) -> None:
         """Close the connections. Buffered changes are recovered from the log at the next start."""
-        for thread in (self._reader, self._bulk_reader, self._snapshot_reader, self._writer):
+        readers = (self._reader, self._bulk_reader, self._snapshot_reader)
+        for thread in (*readers, *self._reserved_readers.values(), self._writer):
             thread.close()
 
     @property
@@ -152,6 +155,16 @@ class Database:
         await self._wait_for_flush()
         reader = self._bulk_reader if is_bulk else self._reader
         return await reader.run_transaction(query, *arguments)
+
+    async def run_reserved_query(
+        self,
+        reader_name: ReaderName,
+        query: Callable[[sqlite3.Connection, *Arguments], T],
+        *arguments: *Arguments,
+    ) -> T:
+        """Like a bulk `run_query`, but on a connection whose queue no client can fill."""
+        await self._wait_for_flush()
+        return await self._reserved_readers[reader_name].run_transaction(query, *arguments)
 
     async def read_snapshot(self, after_index: int = 0) -> Snapshot:
         """Return a snapshot with every earlier ledger change. No public query delays it."""

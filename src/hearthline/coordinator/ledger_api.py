@@ -123,19 +123,7 @@ async def get_stakes(coordinator: Coordinator) -> dict[PublicKey, Stake]:
 async def get_settlement_history(coordinator: Coordinator) -> SettlementHistory:
     """List the recorded settlements, and get the totals that are not yet paid."""
     await coordinator.reader.wait_for_barrier()
-    replica = coordinator.replica
-    history, rows = await replica.database.run_query(
-        ledger_tables.read_settlement_history, not replica.may_lack_settlements, is_bulk=True
-    )
-    addresses = await coordinator.submissions.find_refused_addresses(rows)
-    refused_amount = sum(amount for _, address, amount in rows if address in addresses)
-    return replace(
-        history,
-        payable_amount=history.payable_amount - refused_amount,
-        carried_amount=history.carried_amount + refused_amount,
-        refused_amount=refused_amount,
-        reward_unit=replica.machine.pool.parameters.reward_unit,
-    )
+    return await coordinator.submissions.read_settlement_history()
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/settlements/{number}", RecordedSettlement)

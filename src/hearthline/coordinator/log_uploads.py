@@ -139,8 +139,8 @@ class LogUploader:
             if index + 1 >= tail.first_index:
                 records = tail.list_records(index)
             else:
-                records = await replica.database.run_query(
-                    formats.read_records, index, is_bulk=True
+                records = await replica.database.run_reserved_query(
+                    "internal", formats.read_records, index
                 )
             if not records:
                 raise RefusedError(ErrorCode.UNAVAILABLE, f"log record {index + 1} is not stored")
@@ -234,7 +234,7 @@ class LogUploader:
         number = formats.parse_progress(version).final_round_number
         if number not in self._round_slots:
             query, database = formats.read_round_slots, self._replica.database
-            self._round_slots = await database.run_query(query, number, is_bulk=True)
+            self._round_slots = await database.run_reserved_query("internal", query, number)
         await self._upload_rounds(writer, self._round_slots, number)
 
     def read_effects(self) -> ArchivedEffects:
@@ -330,7 +330,7 @@ class LogUploader:
             if writer.count_copies(name := ObjectName(slot)) < min_count:
                 query, database = formats.encode_round_object, self._replica.database
                 await writer.store_object(
-                    name, await database.run_query(query, number, is_bulk=True)
+                    name, await database.run_reserved_query("internal", query, number)
                 )
 
     async def _upload_settlements(self, writer: ArchiveWriter, slots: list[str]) -> None:
@@ -339,7 +339,7 @@ class LogUploader:
             if writer.count_copies(name := ObjectName(slot)) < min_count:
                 query, database = formats.read_settlement_json, self._replica.database
                 await writer.store_object(
-                    name, await database.run_query(query, number, is_bulk=True)
+                    name, await database.run_reserved_query("internal", query, number)
                 )
 
     async def _update_former_holders(self, name: ObjectName, data: bytes) -> None:

@@ -17,7 +17,7 @@ from hearthline.coordinator.addresses import (
     check_address_format,
     check_address_limits,
 )
-from hearthline.coordinator.concurrency import RateLimiter, WeightedSemaphore
+from hearthline.coordinator.concurrency import RateLimiter, SharedComputation, WeightedSemaphore
 from hearthline.coordinator.formats import RequestIdentity
 from hearthline.coordinator.log_archiver import LogArchiver
 from hearthline.coordinator.log_reader import LogReader
@@ -41,7 +41,7 @@ from hearthline.protocol.entries import (
 from hearthline.protocol.errors import OBSOLETE_ANSWER_CODES, ErrorCode, Refusal, RefusedError
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.ledger.pending import get_key
-from hearthline.protocol.ledger.settlements import PaymentRow
+from hearthline.protocol.ledger.settlements import PaymentRow, SettlementHistory
 from hearthline.protocol.machine import Outcome
 from hearthline.protocol.messages import (
     Commit,
@@ -84,6 +84,7 @@ class SubmissionHandler:
         self._claims_version = (0, 0)
         self._deferred_amounts: Counter[PublicKey] = Counter()  # at `_claims_version`
         self.address_checker = StoredAddressChecker()
+        self._history = SharedComputation[SettlementHistory]()
         self._worker_queue = AdmissionQueue(WORKER_MESSAGES_PER_ITERATION)
         # Keys are free, so keys without a history get a separate, lower rate.
         self._known_key_limiter = RateLimiter("payout addresses", 50, 1000)
@@ -173,6 +174,25 @@ class SubmissionHandler:
                 self._deferred_amounts[get_key(claim_id)] += claim.amount
         return self._deferred_amounts[key]
 
+    async def read_settlement_history(self) -> SettlementHistory:
+        """Return the settlements and the unpaid totals. Concurrent calls share one read."""
+        return await self._history.get_value(self._compute_history)
+
+    async def _compute_history(self) -> SettlementHistory:
+        replica = self._replica
+        history, rows = await replica.database.run_reserved_query(
+            "history", ledger_tables.read_settlement_history, not replica.may_lack_settlements
+        )
+        addresses = await self.find_refused_addresses(rows)
+        refused_amount = sum(amount for _, address, amount in rows if address in addresses)
+        return replace(
+            history,
+            payable_amount=history.payable_amount - refused_amount,
+            carried_amount=history.carried_amount + refused_amount,
+            refused_amount=refused_amount,
+            reward_unit=replica.machine.pool.parameters.reward_unit,
+        )
+
     async def find_refused_addresses(self, rows: Sequence[PaymentRow]) -> set[str]:
         """Return the addresses in `rows` that the current `payout_address_pattern` refuses."""
         pattern = self._replica.machine.pool.parameters.payout_address_pattern
@@ -182,7 +202,7 @@ class SubmissionHandler:
     async def _add_refused_addresses(self, entry: RecordSettlement) -> RecordSettlement:
         await self._reader.wait_for_barrier()
         database = self._replica.database
-        rows = await database.run_query(ledger_tables.read_unpaid_amounts, is_bulk=True)
+        rows = await database.run_reserved_query("internal", ledger_tables.read_unpaid_amounts)
         digests = map(ledger_tables.hash_address, await self.find_refused_addresses(rows))
         return replace(entry, refused_addresses=tuple(sorted(digests)))
 
