@@ -8,6 +8,7 @@ import shutil
 import urllib.request
 from pathlib import Path
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
@@ -23,7 +24,7 @@ from hearthline.operations.settlement import escape_cell
 from hearthline.operations.verify import RoundVerifier
 from hearthline.pool.directory import PoolDirectory
 from hearthline.protocol.crypto import compute_digest
-from hearthline.protocol.errors import HearthlineError
+from hearthline.protocol.errors import ErrorCode, HearthlineError, RefusedError
 from hearthline.protocol.ledger.settlements import Settlement, is_payment_valid
 from tests.protocol.test_evidence import change_value
 from tests.support.fixtures import extract_fixture
@@ -71,6 +72,19 @@ def test_every_round_verifies(trained):
 def test_verify_refuses_an_unknown_round_or_pool(trained, option, message):
     with pytest.raises(HearthlineError, match=message):
         invoke_command("verify", trained.url, option)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="verify-trusts-claimed-storage-loss")
+def test_withheld_updates_do_not_verify_as_lost_in_a_restore(trained):
+    number = trained.last.header.round_number
+
+    async def verify_without_files(connection):
+        info, storage = replace(connection.info, storage_loss_round=number), AsyncMock()
+        error = RefusedError(ErrorCode.NOT_FOUND, "withheld")
+        storage.fetch_blob.side_effect = storage.fetch_final_update.side_effect = error
+        return await RoundVerifier(info, connection.coordinator, storage).verify_round(number)
+
+    assert call_pool(trained.pool, verify_without_files).problems
 
 
 def test_urls_of_two_pools_are_refused(trained, tmp_path):
