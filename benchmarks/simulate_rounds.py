@@ -64,6 +64,7 @@ def run_rounds(options, strategy, seed):
         bytes_per_ms=options.link_mb_s * 1000,
         reveal_ms=options.reveal_ms,
         straggler_ms=options.straggler_ms,
+        detection_ms=options.detection_ms or None,
         join_ms=50 + 25 * options.update_mb,
         relay_ms=200 + 40 * options.update_mb,
         build_ms=200 + 20 * options.update_mb,
@@ -87,6 +88,8 @@ def run_rounds(options, strategy, seed):
             pool.offline.clear()
         if options.election_ms and index == options.rounds:
             pool.schedule_crash(CRASH_LEAD_MS, options.election_ms)
+        if options.site_loss_s and index == options.rounds:
+            pool.schedule_site_loss(1000 * options.site_loss_s)
         record = pool.run_until_final(3_600_000)
     return pool, record
 
@@ -144,6 +147,8 @@ def build_parser():
         "reveal-ms": 1300,  # from the start of an upload to its entry; the last starts at -1 s
         "straggler-ms": 0,  # the mean of a further delay of each reveal
         "election-ms": 1100,  # after the crash of the leader and a storage node; 0 for no crash
+        "site-loss-s": 0,  # before the deadline, when a third of all nodes stop; 0 for never
+        "detection-ms": 4000,  # until the writer avoids a paused validator; 0 for never
         "storage-nodes": 201,
         "shard-sequences": 16,
         "mode": "replayed",  # of the training

@@ -15,6 +15,7 @@ from hearthline.bench.coalition.view import Coalition, CoalitionView
 from hearthline.protocol import entries
 from hearthline.protocol.arithmetic.previews import choose_preview_format
 from hearthline.protocol.committees.costs import count_replay_tokens
+from hearthline.protocol.committees.entries import AvoidValidators
 from hearthline.protocol.crypto import PublicKey, Seed, derive_round_seed
 from hearthline.protocol.genesis import ModelSpec, StorageNode
 from hearthline.protocol.machine import StateMachine
@@ -64,6 +65,7 @@ class SimulatedPool:
         self._rng = random.Random(seed)
         self._proposals: list[entries.Entry] = []
         self._unread: set[PublicKey] = set()
+        self._pause_times_ms: dict[PublicKey, int] = {}  # of the offline and paused validators
         self._replayed_token_counts: Counter[tuple[PublicKey, Seed]] = Counter()
         self._contents: dict[tuple[int, PublicKey], world.Content] = {}
 
@@ -143,6 +145,14 @@ class SimulatedPool:
         crash_ms = self.machine.get_status().reveal_deadline_ms - lead_ms
         events.schedule_call(crash_ms - events.now_ms, crash_nodes)
 
+    def schedule_site_loss(self, lead_ms: int) -> None:
+        """Stop every third validator and storage node, `lead_ms` before the reveal deadline."""
+        events = self._context.events
+        delay_ms = self.machine.get_status().reveal_deadline_ms - lead_ms - events.now_ms
+        self.pause_validators(self.validator_keys[::3], delay_ms, delay_ms)
+        stop_nodes = functools.partial(self.down_storage_nodes.update, self._storage_names[::3])
+        events.schedule_call(delay_ms, stop_nodes)
+
     def schedule_pauses(self, keys: list[PublicKey]) -> None:
         """Pause a fifth of `keys` at each of the moments that `hearthline bench` uses."""
         window_ms = self.machine.get_status().reveal_deadline_ms - self.machine.time_ms
@@ -178,6 +188,7 @@ class SimulatedPool:
         events.run_until(now_ms := math.ceil(max(events.now_ms, self._election_end_ms)))
         record = self._apply_proposals(now_ms)
         self._proposals += self.scheduler.plan_entries(machine)
+        self._detect_paused_validators()
         self._storage.follow_machine(machine)
         if self._pauses:
             keys, hop_ms = self._pauses.pop(machine.get_status().phase, []), self._timing.hop_ms
@@ -228,6 +239,21 @@ class SimulatedPool:
             key: TimedValidator(self._context, key, is_overdue=key in overdue_keys)
             for key in opening.validators
         }
+
+    def _detect_paused_validators(self) -> None:
+        committees, now_ms = self.machine.committees, self.machine.time_ms
+        if committees is None or self._timing.detection_ms is None:
+            return
+        registry, end_ms = committees.registry, now_ms - self._timing.detection_ms
+        self._pause_times_ms = {
+            key: self._pause_times_ms.get(key, now_ms)
+            for key, validator in self.validators.items()
+            if validator.is_paused or key in self.offline
+        }
+        indexes = {registry.indexes[key] for key, ms in self._pause_times_ms.items() if ms < end_ms}
+        if indexes != registry.avoided and 2 * len(indexes) < len(registry.keys):
+            number = registry.opening.round_number
+            self.propose_entry(AvoidValidators(number, tuple(sorted(indexes))))
 
     def _list_heartbeats(self, now_ms: int) -> list[entries.HeartbeatEntry]:
         previous_ms, interval_ms = self.machine.time_ms, self._timing.heartbeat_interval_ms

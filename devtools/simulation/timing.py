@@ -41,6 +41,7 @@ class Timing:
     straggler_ms: int = 0  # the mean of a further, exponentially distributed delay of each reveal
     min_lead_ms: int = 0  # from the start of the last upload to the deadline
     heartbeat_interval_ms: int = 0  # 0 puts every node's heartbeat into every batch
+    detection_ms: float | None = None  # from a validator's pause until the writer avoids it
     join_ms: float = 50  # from complete range sums to their mean
     relay_ms: float = 0  # from a logged mean to its copy on every storage node
     build_ms: float = 200  # from the relayed mean to the stored models

@@ -13,7 +13,6 @@
 | `site-behind-its-coordinator-hangs-round` | A site with workers loses all links except those between coordinators. The round stays in `score` until the cut ends. | Its reveals have all copies in that site, and `coordinator/relay_api.py` relays over one hop only. | `storage`: a coordinator cannot relay to a node that its peer reaches. |
 | `site-mtu-black-hole-hangs-round` | The link of a site with workers drops large packets. The round stays in `score`. | `storage/replication.py` accepts three copies in that site. The small probes of `client/routes.py` see no cut. | `storage`: such a reveal is acknowledged. Proxies drop the large chunks. |
 | `descriptor-limit-counts-as-disk-fault` | 600 uploads reach a storage node with a hard limit of 1,024 descriptors. It reports a disk fault and corrupt files, and the deadline moves by 34-71 s. | Connections may take 90% of the limit, and each upload opens a file. `storage/disk.py` and `storage/blob_files.py` take `EMFILE` for damage. | `storage`: both, with an injected `EMFILE`. |
-| `q6-backups-come-late` | Five of 15 validators are cut off, and the others report 4 s after the seal. A leaf gets its backups 7.8 s later. | Without three quarters of the reports, `protocol/committees/grace.py` waits twice the majority's time. `scheduler/hedging.py` refills its budget once per that time. | `protocol`: eight seeds give 4.3-15.1 s, against under 0.1 s without a cut. |
 | `one-key-sustains-fallback` | An attacker gives up one vetted key every 20 rounds. 88-90% of simulated rounds fall back, and merge about 80 updates. | One false sample starts `fallback_rounds` (`protocol/rounds/fallback.py`), and a new key is vetted by one audit. See [certification](../certification.md). | `protocol`: ten rounds in a row fall back. |
 | `flood-expires-newcomer-claims` | A flood of free keys fills the ledger or `total_budget`. An honest newcomer whose updates all fail a test loses its deferred pay. | [Before an audit, its claim looks like the flood's](newcomer-claims-expire.md), and those share 1 audit in 65. | `protocol`: all five honest claims expire. |
 | `audit-backlog-refuses-newcomers` | Keys leave faster than they are audited. Their pay waits ever longer, and at 50,000 accounts the pool refuses newcomers. | [Each key needs an audit](k31-departed-keys-close-slots.md), and `protocol/ledger/backlog.py` bounds the state. | `protocol`: 19 of 90 newcomers get a slot. |

@@ -6,6 +6,7 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.coordinator.formats import decode_batch
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.snapshots import fetch_snapshot
+from hearthline.protocol.committees.entries import AvoidValidators
 from hearthline.protocol.crypto import get_public_key
 from hearthline.protocol.entries import ValidatorsOffline
 from tests.support.synthetic_pool import create_synthetic_pool, start_cluster
@@ -18,14 +19,14 @@ async def poll_feed(client, key):
             await asyncio.sleep(0.1)
 
 
-async def fetch_offline_indexes(cluster, name):
+async def fetch_offline_indexes(cluster, name, entry_type=ValidatorsOffline):
     peers = Peers(cluster.urls, cluster.pool.operator_token, cluster.session)
     return {
         index
         for record in (await fetch_snapshot(peers, name)).records
         for proposal in decode_batch(record).proposals
         for entry in proposal.entries
-        if isinstance(entry, ValidatorsOffline)
+        if isinstance(entry, entry_type)
         for index in entry.validators
     }
 
@@ -51,3 +52,27 @@ async def test_validator_that_only_another_coordinator_serves_is_not_offline(tmp
             task.cancel()
     keys = {opening.validators[index] for index in indexes}
     assert get_public_key(absent) in keys and get_public_key(remote) not in keys
+
+
+async def test_connected_validator_that_stops_reading_its_feed_is_avoided(tmp_path):
+    pool = create_synthetic_pool(tmp_path / "pool", 3)
+    async with start_cluster(pool, validator_count=4) as cluster, asyncio.TaskGroup() as group:
+        await cluster.commit_round(2)
+        opening = await cluster.client.get_opening((await cluster.client.get_status()).round_number)
+        number, (stalled, *readers) = opening.round_number, cluster.validator_keys
+        writer = (await cluster.wait_for_health("coordinator-0"))["writer"]
+        client = cluster.create_client(min(cluster.urls.keys() - {writer}))
+
+        async def follow_feed(key):
+            cursor = 0
+            while True:
+                cursor += len((await client.get_feed(number, key, cursor)).events)
+
+        tasks = [group.create_task(follow_feed(key)) for key in readers]
+        async with CoordinatorClient(cluster.urls.values(), role="validator") as stalled_client:
+            await stalled_client.get_feed(number, stalled, 0)
+            while not (indexes := await fetch_offline_indexes(cluster, writer, AvoidValidators)):
+                await asyncio.sleep(0.5)
+        for task in tasks:
+            task.cancel()
+    assert {opening.validators[index] for index in indexes} == {get_public_key(stalled)}

@@ -5,10 +5,8 @@ import pytest
 from devtools.simulation import world
 from devtools.simulation.pool import SimulatedPool
 from hearthline.operations.init import fit_quorum_size
-from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.ledger.periods import Award
-from hearthline.protocol.records import Phase
 from hearthline.protocol.shards import Shard
 from tests.protocol.test_batch_usage import add_segment
 from tests.protocol.test_claim_limits import NEWCOMERS, ROUND_REWARD, run_flooded_round
@@ -16,38 +14,9 @@ from tests.protocol.test_vesting import SEED
 from tests.support.certification import WORKERS, CertifyingPool
 from tests.support.committees import (
     finish_round,
-    get_answered_task,
-    hold_entries,
-    release_entries,
     run_round,
-    run_until,
 )
-from tests.support.simulation import build_parameters, create_pool, create_vetted_pool
-
-
-def measure_quorum_delay_ms(seed, offline_count):
-    """Return the time from the reports, held until 4 s after the seal, to each leaf's quorum."""
-    pool = create_vetted_pool(15, seed, reveal_window_ms=3000)
-    pool.start_round(WORKERS[:30])
-    machine, leaves = pool.machine, pool.machine.committees.attempt.waves.leaves
-    reports = hold_entries(pool, lambda entry: isinstance(get_answered_task(pool, entry), Leaf))
-    pool.offline = set(pool.validator_keys[:offline_count])
-    run_until(pool, lambda: machine.get_status().phase is not Phase.REVEAL)
-    release_ms = machine.time_ms + 4000
-    run_until(pool, lambda: machine.time_ms >= release_ms)
-    release_entries(pool, reports)
-    while machine.time_ms < release_ms + 60_000 and not all(leaf.has_quorum for leaf in leaves):
-        pool.run_batch()
-    return machine.time_ms - release_ms
-
-
-def test_leaves_have_a_quorum_at_once_if_all_validators_report():
-    assert measure_quorum_delay_ms(0, offline_count=0) < 1000
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="q6-backups-come-late")
-def test_offline_third_of_the_validators_delays_a_quorum_by_at_most_4_s():
-    assert max(measure_quorum_delay_ms(seed, offline_count=5) for seed in range(8)) <= 4000
+from tests.support.simulation import build_parameters, create_pool
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="one-key-sustains-fallback")

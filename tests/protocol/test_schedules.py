@@ -20,6 +20,7 @@ from hearthline.bench.coalition.strategies import HONEST, Action
 from hearthline.protocol import entries
 from hearthline.protocol.committees.entries import (
     AddAssignees,
+    AvoidValidators,
     CloseWave,
     ReissueTask,
     RestartAttempt,
@@ -121,6 +122,7 @@ class Schedule:
                 AddAssignees(number, rng.randrange(30), rng.choice([0, 5, 8, 2**53])),
                 ReissueTask(number, rng.randrange(30)),
                 CloseWave(number, rng.randrange(2)),
+                AvoidValidators(number, tuple(rng.sample(range(30), rng.randrange(30)))),
             ]
         )
 

@@ -17,6 +17,7 @@ from hearthline.coordinator.replica import Replica
 from hearthline.coordinator.replication.log import Log
 from hearthline.coordinator.replication.roster import Roster
 from hearthline.coordinator.submissions import SubmissionHandler
+from hearthline.coordinator.timing import FEED_POLL_GAP_S
 from hearthline.coordinator.tokens import TokenTable
 from hearthline.coordinator.writer import Writer
 from hearthline.pool.coordinator_list import CoordinatorList
@@ -60,6 +61,7 @@ class Coordinator:
         self.stream_counts: Counter[str] = Counter()  # by key or principal
         self.relay_counts: Counter[str] = Counter()  # the same, of running relays
         self.poll_expiries_s: dict[PublicKey, float] = {}  # of staked keys without a stream
+        self.feed_read_times_s: dict[PublicKey, float] = {}  # of staked keys: the last reply
         self.feed_pacer = Pacer(MAX_REVEAL_FEEDS_PER_S)
         self.heartbeats = HeartbeatTable()
         self.response_cache = TaskCache[Raw](capacity=16)
@@ -75,6 +77,18 @@ class Coordinator:
         now_s, expiries_s = time.monotonic(), self.poll_expiries_s
         keys = self.replica.machine.pool.stakes
         return [key for key in keys if self.stream_counts[key] or expiries_s.get(key, 0) > now_s]
+
+    def list_feed_readers(self) -> list[PublicKey]:
+        """Return the staked keys whose poll of their feed waits here, or has just been answered.
+
+        Unlike its stream, that ends as soon as a paused or cut-off validator gets an event.
+        """
+        start_s, waiters = time.monotonic() - FEED_POLL_GAP_S, self.replica.waiters
+        return [
+            key
+            for key in self.replica.machine.pool.stakes
+            if self.feed_read_times_s.get(key, start_s) > start_s or waiters.count_waiters(key)
+        ]
 
     def adopt_logged_list(self) -> CoordinatorList:
         """Offer the replica's list of coordinators to the roster, and return the later one."""

@@ -42,6 +42,7 @@ from hearthline.coordinator.openapi import build_openapi
 from hearthline.coordinator.peers import Peers
 from hearthline.coordinator.presence import (
     end_validator_wait,
+    log_avoided_validators,
     log_evaluations,
     log_offline_validators,
 )
@@ -175,6 +176,7 @@ async def run_background_tasks(
         tasks.create_task(log_task_timings(coordinator))
         tasks.create_task(probe_silent_nodes(coordinator))
         tasks.create_task(log_offline_validators(coordinator))
+        tasks.create_task(log_avoided_validators(coordinator))
         tasks.create_task(log_evaluations(coordinator))
         tasks.create_task(_register_storage_nodes(coordinator))
         tasks.create_task(end_validator_wait(coordinator))

@@ -310,6 +310,8 @@ async def get_feed(
         await coordinator.reader.wait_for_barrier(arrival_time)
     elif delay_s := min(_reserve_feed_delay_s(coordinator), timeout_s):
         await replica.waiters.wait_for_topic("status", delay_s)  # the seal ends the delay
+    if waiters is replica.waiters:
+        coordinator.feed_read_times_s[key] = time.monotonic()
     return replica.machine.get_feed(number, key, parameters.cursor)
 
 

@@ -9,9 +9,19 @@ import msgspec
 
 from hearthline.client.wire import Evaluation
 from hearthline.coordinator.components import Coordinator
-from hearthline.coordinator.timing import EVALUATION_TIMEOUT_S, VALIDATOR_LAUNCH_TIMEOUT_S
-from hearthline.coordinator.validator_api import fetch_evaluation, fetch_validator_states
+from hearthline.coordinator.timing import (
+    EVALUATION_TIMEOUT_S,
+    FEED_SILENCE_S,
+    VALIDATOR_LAUNCH_TIMEOUT_S,
+)
+from hearthline.coordinator.validator_api import (
+    fetch_evaluation,
+    fetch_feed_readers,
+    fetch_validator_states,
+)
+from hearthline.protocol.committees.entries import AvoidValidators
 from hearthline.protocol.committees.registry import TaskRegistry
+from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.entries import AwaitValidators, EvaluationEntry, ValidatorsOffline
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.pool_state import EVALUATION_BLOCKER
@@ -43,6 +53,35 @@ async def log_offline_validators(coordinator: Coordinator) -> None:
             offline = list_offline_validators(registry, connected_keys)
         if set(offline) != registry.offline:
             entry = ValidatorsOffline(registry.opening.round_number, tuple(offline))
+            with suppress(HearthlineError):
+                await coordinator.writer.propose_entries([entry])
+
+
+async def log_avoided_validators(coordinator: Coordinator) -> None:
+    """As the writer, log which validators have stopped reading their feeds, until cancelled.
+
+    With half of them, further draws cannot help, and the fault is probably this coordinator's.
+    """
+    replica = coordinator.replica
+    silence_starts_s: dict[PublicKey, float] = {}
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL_S)
+        committees = replica.machine.committees
+        if replica.writer != coordinator.name or not (committees and committees.attempt):
+            silence_starts_s = {}
+            continue
+        registry, start_s = committees.registry, time.monotonic()
+        silent_keys = registry.indexes.keys() - await fetch_feed_readers(coordinator)
+        silence_starts_s = {key: silence_starts_s.get(key, start_s) for key in silent_keys}
+        indexes = {
+            registry.indexes[key]
+            for key in silent_keys
+            if start_s - silence_starts_s[key] >= FEED_SILENCE_S
+        }
+        if 2 * len(indexes) >= len(registry.keys):
+            indexes &= registry.avoided
+        if indexes != registry.avoided:
+            entry = AvoidValidators(registry.opening.round_number, tuple(sorted(indexes)))
             with suppress(HearthlineError):
                 await coordinator.writer.propose_entries([entry])
 

@@ -16,6 +16,8 @@ ARCHIVE_LISTING_INTERVAL_S = 5.0  # as a round ends, so that its last upload nee
 ARCHIVE_REPAIR_INTERVAL_S = 10.0  # between comparisons of the log archive's copies
 TIMER_MARGIN_S = 0.0015  # uvloop's timers can be this early; waiting for the rest would spin
 VALIDATOR_LAUNCH_TIMEOUT_S = 20.0  # until a new pool's validators have imported torch and connected
+FEED_POLL_GAP_S = 1.0  # after a feed's reply, in which its validator still counts as reading
+FEED_SILENCE_S = 1.5  # without reading, after which it is avoided; exceeds a stream's failover
 EVALUATION_TIMEOUT_S = 60.0  # beyond twice `evaluation_time_ms`, for the loss of a new model
 
 # Probes of a coordinator's uplink

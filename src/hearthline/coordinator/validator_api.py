@@ -5,6 +5,7 @@ import time
 from collections.abc import Collection, Iterable
 from contextlib import suppress
 from statistics import median_low
+from typing import TypeVar
 
 import msgspec
 
@@ -17,11 +18,14 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.scoring.rules import compute_loss_tolerance
 from hearthline.timing import LOG_TIMEOUT_S, SILENCE_TIMEOUT_S
 
+T = TypeVar("T")
+
 ENDPOINTS = EndpointTable()
 
 EVALUATOR_COUNT = 15  # 15% colluders are a majority of them for one model in 1,600
 
 _STATES_PATH = "/internal/v1/validator-states"
+_READERS_PATH = "/internal/v1/feed-readers"
 
 
 @ENDPOINTS.add_endpoint("POST", "/v1/validator-heartbeats", Accepted)
@@ -49,16 +53,35 @@ async def get_validator_states(coordinator: Coordinator) -> ValidatorStates:
 
 async def fetch_validator_states(coordinator: Coordinator) -> ValidatorStates:
     """Return what all coordinators that answer know about the validators."""
-    states, peers = await get_validator_states(coordinator), coordinator.peers
-
-    async def add_states(name: str) -> None:
-        with suppress(RefusedError, msgspec.DecodeError):
-            body = await peers.send_request(name, _STATES_PATH, LOG_TIMEOUT_S)
-            states.merge_states(msgspec.json.decode(body, type=ValidatorStates))
-
-    await asyncio.gather(*map(add_states, peers.urls))
+    states = await get_validator_states(coordinator)
+    for other in await _fetch_from_peers(coordinator, _STATES_PATH, ValidatorStates):
+        states.merge_states(other)
     states.starting -= states.connected | states.ready
     return states
+
+
+@ENDPOINTS.add_endpoint("GET", _READERS_PATH, list[PublicKey])
+async def list_feed_readers(coordinator: Coordinator) -> list[PublicKey]:
+    """List the validators that are reading their feeds from this coordinator."""
+    return coordinator.list_feed_readers()
+
+
+async def fetch_feed_readers(coordinator: Coordinator) -> set[PublicKey]:
+    """Return the validators that are reading their feeds from any coordinator that answers."""
+    key_lists = await _fetch_from_peers(coordinator, _READERS_PATH, list[str])
+    return set(coordinator.list_feed_readers()).union(*key_lists)
+
+
+async def _fetch_from_peers(coordinator: Coordinator, path: str, result_type: type[T]) -> list[T]:
+    results: list[T] = []
+
+    async def add_result(name: str) -> None:
+        with suppress(RefusedError, msgspec.DecodeError):
+            body = await coordinator.peers.send_request(name, path, LOG_TIMEOUT_S)
+            results.append(msgspec.json.decode(body, type=result_type))
+
+    await asyncio.gather(*map(add_result, coordinator.peers.urls))
+    return results
 
 
 @ENDPOINTS.add_endpoint("GET", "/v1/evaluation", Evaluation)

@@ -4,9 +4,11 @@ An assignee is late only in comparison with its peers. Drawing more validators i
 merely slow would slow it further, so without progress the draws grow only slowly.
 """
 
+import itertools
 import math
 import statistics
 from collections import defaultdict
+from collections.abc import Iterator, Set
 
 from hearthline.protocol.committees.agreement import Agreement
 from hearthline.protocol.committees.audits import Audit, is_small_pool
@@ -15,10 +17,12 @@ from hearthline.protocol.committees.gradients import GradientVote
 from hearthline.protocol.committees.leaves import Leaf
 from hearthline.protocol.committees.registry import OpenTask
 from hearthline.protocol.committees.votes import Vote
+from hearthline.protocol.parameters import Parameters
 
 BACKUP_DIVISOR = 16  # a wave's budget of backups grows in this share of a full wave's assignments
 SPARE_BACKUP_COUNT = 3  # beyond twice the missing ones, since backups may be absent too
 TOLERATED_FAILURE_COUNT = 2  # assignees that a leaf of the last waves can lose without a new draw
+DRAWS_PER_AVOIDED_SEAT = 4  # by which the budget grows: the quorum grows with the backups
 
 
 def _compute_idle_ms(task: OpenTask, validator: int) -> int:
@@ -50,18 +54,44 @@ def count_auditors(audit: Audit) -> int:
 
 
 def count_voters(vote: Vote) -> int:
-    """Return the further draws that `vote` needs."""
-    parameters, is_gradient = vote.registry.parameters, isinstance(vote, GradientVote)
+    """Return the further draws that the gradient's or a dispute's `vote` needs."""
+    absent = _list_late_voters(vote) | (vote.awaited & vote.registry.unresponsive)
+    if not (count := vote.count_missing(absent)):
+        return 0
+    is_gradient = isinstance(vote, GradientVote)
+    return count + count // 2 if is_gradient else max(count, vote.draw_count // 2)
+
+
+def count_step_voters(vote: Vote, order: Iterator[int], silent_validators: Set[int]) -> int:
+    """Return the further draws from `order` with which `vote` survives some more failures.
+
+    A voter that is drawn after a failure starts when the others have finished.
+    """
+    registry, awaited = vote.registry, vote.awaited
+    absent = _list_late_voters(vote) | (awaited & silent_validators)
+    present = [item for item in vote.assigned_ms if item in awaited - absent]
+    if vote.answered_ms and len(vote.answered_ms) >= 3 * len(present):
+        start_ms, end_ms = min(vote.assigned_ms.values()), max(vote.answered_ms.values())
+        if registry.clock_ms > end_ms + _compute_gap_ms(registry.parameters, end_ms - start_ms):
+            absent.update(item for item in present if vote.assigned_ms[item] == start_ms)
+            present = [item for item in present if item not in absent]
+    if not absent:
+        return 0
+    count = vote.count_missing(absent.union(present[:TOLERATED_FAILURE_COUNT]))
+    if count and vote.count_missing(absent - silent_validators):
+        count = max(count, vote.draw_count // 2)  # as many of the next may be absent
+    return count and _count_draws_past(vote, order, count, silent_validators)
+
+
+def _list_late_voters(vote: Vote) -> set[int]:
+    parameters = vote.registry.parameters
     timeout_ms = parameters.task_timeout_ms + 2 * vote.vote_spec.work_ms
     if vote.answered_ms and 3 * len(vote.answered_ms) >= len(vote.assigned_ms):
         latencies_ms = (end_ms - vote.assigned_ms[v] for v, end_ms in vote.answered_ms.items())
         timeout_ms = min(
             timeout_ms, parameters.hedge_delay_ms + 2 * statistics.median_high(latencies_ms)
         )
-    absent = {item for item in vote.awaited if _compute_idle_ms(vote, item) > timeout_ms}
-    if not (count := vote.count_missing(absent | (vote.awaited & vote.registry.unresponsive))):
-        return 0
-    return count + count // 2 if is_gradient else max(count, vote.draw_count // 2)
+    return {item for item in vote.awaited if _compute_idle_ms(vote, item) > timeout_ms}
 
 
 def count_replacements(leaf: Leaf) -> int:
@@ -81,7 +111,8 @@ def count_replacements(leaf: Leaf) -> int:
         return 0  # the bound keeps colluders from preventing replacements by spacing their reports
     recent_ms = clock_ms - timeout_ms - progress.active_ms // 2
     expected = {item for item in leaf.backups if leaf.assigned_ms[item] > recent_ms}
-    if not (count := leaf.count_missing_lead(expected - registry.unresponsive | set(leaf.reports))):
+    expected -= registry.unresponsive | registry.avoided
+    if not (count := leaf.count_missing_lead(expected | set(leaf.reports))):
         return 0
     count += 2 * SPARE_BACKUP_COUNT  # an absent backup lowers the lead
     return max(0, min(count, 5 * parameters.committee_size - leaf.draw_count))
@@ -93,8 +124,11 @@ class BackupPlanner:
     def __init__(self) -> None:
         self._counts: dict[Progress, dict[int, int]] = defaultdict(dict)  # planned, by task ID
 
-    def count_backups(self, task: Agreement) -> int:
-        """Return the further draws that `task` needs and its wave can afford."""
+    def count_backups(self, task: Agreement, silent_validators: Set[int]) -> int:
+        """Return the further draws that `task` needs and its wave can afford.
+
+        No report is expected from `silent_validators`, whether they are assigned yet or not.
+        """
         if task.has_quorum:
             return 0
         registry, parameters, progress = task.registry, task.registry.parameters, task.progress
@@ -106,15 +140,20 @@ class BackupPlanner:
             budget += overdue_ms // (parameters.task_timeout_ms + progress.work_ms)
             absent = {item for item in awaited if _is_absent(task, item)}
         else:
-            budget *= 1 + overdue_ms // max(1, parameters.hedge_delay_ms, progress.active_ms)
+            gap_ms = _compute_gap_ms(parameters, progress.active_ms)
+            idle_count = (registry.clock_ms - progress.report_ms) // gap_ms  # draws delay nobody
+            period_ms = max(1, parameters.hedge_delay_ms, progress.active_ms)
+            budget *= 1 + max(overdue_ms // period_ms, idle_count)
             absent = {item for item in awaited if _is_absent(task, item)}
+        absent |= awaited & silent_validators
         if not (absent and (count := task.count_missing(absent))):
             return 0
         if overdue_ms is not None and progress.end_ms is not None:
             count = 2 * count + SPARE_BACKUP_COUNT
-        return self._reserve_backups(task, count, budget)
+        budget += DRAWS_PER_AVOIDED_SEAT * parameters.seats_per_validator * len(registry.avoided)
+        return self._reserve_backups(task, count, budget, silent_validators)
 
-    def count_standby_backups(self, task: Agreement) -> int:
+    def count_standby_backups(self, task: Agreement, silent_validators: Set[int]) -> int:
         """Return the draws with which a leaf of an open wave survives further failures.
 
         A backup that is drawn after a failure must first download the whole leaf.
@@ -123,20 +162,46 @@ class BackupPlanner:
             return 0
         awaited = task.awaited
         absent = {item for item in awaited if task.registry.statistics[item].missed_count}
+        absent |= awaited & silent_validators
         present = [item for item in task.assigned_ms if item in awaited - absent]
         count = task.count_missing(absent.union(present[:TOLERATED_FAILURE_COUNT]))
-        return count and self._reserve_backups(task, count, _compute_backup_budget(task) // 2)
+        budget = _compute_backup_budget(task) // 2
+        return count and self._reserve_backups(task, count, budget, silent_validators)
 
-    def _reserve_backups(self, task: Agreement, count: int, budget: int) -> int:
-        """Return up to `count` draws, or 0 if the wave of `task` has used `budget`."""
+    def _reserve_backups(
+        self, task: Agreement, count: int, budget: int, silent_validators: Set[int]
+    ) -> int:
+        """Return the draws for up to `count` backups, or 0 if the wave has used `budget`."""
         registry, counts = task.registry, self._counts[task.progress]
         count = min(count, 2 * registry.parameters.committee_size)
+        count = _count_draws_past(task, task.iterate_order(), count, silent_validators)
         total = len(task.assigned_ms.keys() - registry.suspended) + count - len(task.members)
         if total > counts.get(task.task_id, 0):
             if sum(counts.values()) >= budget:
                 return 0
             counts[task.task_id] = total
         return count
+
+
+def _count_draws_past(
+    task: OpenTask, order: Iterator[int], count: int, silent_validators: Set[int]
+) -> int:
+    """Return the further draws from `order` that advance `task` as far as `count` answers.
+
+    In a leaf and in a vote, each silent assignee cancels one that answers.
+    """
+    missing_count = count
+    for draw_count, validator in enumerate(itertools.islice(order, task.draw_count, None), 1):
+        if validator not in task.registry.suspended:
+            missing_count += 1 if validator in silent_validators else -1
+        if not missing_count:
+            return draw_count
+    return count
+
+
+def _compute_gap_ms(parameters: Parameters, active_ms: int) -> int:
+    """Return the time without an answer that ends answers which have arrived for `active_ms`."""
+    return max(1, parameters.hedge_delay_ms, active_ms // 8)
 
 
 def _compute_backup_budget(task: Agreement) -> int:
@@ -152,7 +217,9 @@ def _compute_overdue_ms(task: Agreement) -> int | None:
     if progress.late_ms is None:
         end_ms = progress.report_ms + progress.work_ms + parameters.task_timeout_ms
     else:
-        end_ms = max(progress.late_ms, progress.start_ms + parameters.hedge_delay_ms)
+        gap_ms = _compute_gap_ms(parameters, progress.active_ms)
+        late_ms = min(progress.late_ms, progress.report_ms + gap_ms)
+        end_ms = max(late_ms, progress.start_ms + parameters.hedge_delay_ms)
     return task.registry.clock_ms - end_ms if task.registry.clock_ms >= end_ms else None
 
 

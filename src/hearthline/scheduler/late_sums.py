@@ -13,8 +13,12 @@ MAX_BUSY_FACTOR = 8  # times a sum's timeout, for which answers to other tasks p
 
 
 def find_silent_validators(attempt: Attempt) -> set[int]:
-    """Return those that have answered nothing in a wave on which most members have reported."""
-    registry, silent = attempt.context.registry, set()
+    """Return those from which no answer is expected.
+
+    They are avoided or unresponsive, or have answered nothing in a wave that most have reported on.
+    """
+    registry = attempt.context.registry
+    silent = registry.avoided | registry.unresponsive
     for leaf in attempt.waves.list_unlocked_leaves():
         start_ms, late_ms = leaf.progress.start_ms or 0, leaf.progress.late_ms
         if late_ms is not None and registry.clock_ms >= late_ms:

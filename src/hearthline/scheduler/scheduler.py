@@ -102,22 +102,25 @@ class _RoundScheduler:
         return tasks
 
     def _plan_task(self, task: OpenTask) -> SchedulerEntry | None:
-        attempt, count = self.committees.attempt, 0
+        attempt, count, silent = self.committees.attempt, 0, self._silent_validators
         match task:
             case Leaf():
-                count = self._backups.count_backups(task)
+                count = self._backups.count_backups(task, silent)
                 if min(task.assigned_ms.values(), default=0) >= self._last_wave_ms:
-                    count = count or self._backups.count_standby_backups(task)
+                    count = count or self._backups.count_standby_backups(task, silent)
                 is_after_deadline = self.committees.reveal_stage > RevealStage.OPEN
                 if is_after_deadline or task.next_check_ms > self._overdue_ms:
                     count = count or hedging.count_replacements(task)
             case Audit():
                 count = hedging.count_auditors(task)
+            case Vote() if attempt and task in attempt.step_votes:
+                order = attempt.context.draws.iterate_loss_voters(attempt.step_votes.index(task))
+                count = hedging.count_step_voters(task, order, silent)
             case Vote() if attempt and task is not attempt.evaluation:
                 count = hedging.count_voters(task)
             case Sum():
                 is_urgent = self._registry.clock_ms >= self._last_wave_ms
-                count = late_sums.count_assignees(task, self._silent_validators, is_urgent)
+                count = late_sums.count_assignees(task, silent, is_urgent)
                 if count and task.is_splittable:
                     return ReissueTask(self._number, task.task_id)
         if not count or task.draw_count == len(self._registry.keys):

@@ -3,7 +3,7 @@
 import functools
 import math
 from abc import abstractmethod
-from collections.abc import Iterable, Set
+from collections.abc import Iterable, Iterator, Set
 
 import numpy as np
 from numpy.typing import NDArray
@@ -108,6 +108,10 @@ class Agreement(OpenTask):
         while report_count + count < compute_quorum(parameters, assignee_count + count):
             count += 1
         return count
+
+    def iterate_order(self) -> Iterator[int]:
+        """Yield all validators in the order of their draw."""
+        return self._context.draws.iterate_committee(self.committee_index)
 
     def count_missing_lead(self, reporters: Set[int]) -> int:
         """Return the further reporters with which `reporters` need not wait for a backlog.

@@ -12,6 +12,7 @@ from hearthline.protocol.committees.scores import ScoredUpdate, Scores
 from hearthline.protocol.committees.step_search import StepSearch, open_evaluation_vote
 from hearthline.protocol.committees.sums import Sum, SumAssigner
 from hearthline.protocol.committees.tasks import ScoringStarted
+from hearthline.protocol.committees.votes import Vote
 from hearthline.protocol.committees.waves import MAX_WAVE_COUNT, Waves
 from hearthline.protocol.records import BatchId
 
@@ -55,6 +56,11 @@ class Attempt:
     def updates(self) -> dict[int, ScoredUpdate]:
         """The scores so far, by update index."""
         return self.scores.updates
+
+    @property
+    def step_votes(self) -> list[Vote]:
+        """The votes on the step losses, in the order of `Draws.iterate_loss_voters`."""
+        return self._step_search.votes if self._step_search else []
 
     @property
     def is_scored(self) -> bool:
@@ -186,7 +192,7 @@ class Attempt:
     def build_evidence(self) -> Evidence:
         """Return the signed answers of the finished tasks, without those of audits."""
         gradient, mean = self.context.gradient, self.merge.mean
-        votes = self._step_search.votes if self._step_search and self.step_losses else []
+        votes = self.step_votes if self.step_losses else []
         return Evidence(
             gradient=gradient.digest if gradient else None,
             mean=mean.digest if mean else None,

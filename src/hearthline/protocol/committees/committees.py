@@ -17,6 +17,7 @@ from hearthline.protocol.committees.costs import (
 from hearthline.protocol.committees.draws import Draws
 from hearthline.protocol.committees.entries import (
     AddAssignees,
+    AvoidValidators,
     CloseWave,
     ReissueTask,
     ReportEntry,
@@ -385,6 +386,8 @@ class Committees:
                 task = self.registry.open_tasks[entry.task_id]
                 task.is_changed = True
                 task.extend_draws(entry.draw_count)
+            case AvoidValidators():
+                self.registry.avoided = set(entry.validators)
             case ReissueTask() if attempt:
                 attempt.reissue_sum(entry.task_id)
             case CloseWave() if attempt and entry.wave_index == attempt.waves.closed_count:

@@ -74,4 +74,14 @@ class RestartAttempt(LogEntry, frozen=True):
     attempt_index: Count
 
 
-SchedulerEntry = AddAssignees | ReissueTask | CloseWave | RestartAttempt
+class AvoidValidators(LogEntry, frozen=True):
+    """The writer's list of the validators that have stopped reading their feeds, by index.
+
+    It affects only who gets sums and when backups are drawn, and never a grace period.
+    """
+
+    round_number: Count
+    validators: tuple[Count, ...]
+
+
+SchedulerEntry = AddAssignees | ReissueTask | CloseWave | RestartAttempt | AvoidValidators

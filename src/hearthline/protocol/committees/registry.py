@@ -56,6 +56,7 @@ class TaskRegistry:
         self.suspension_limit = len(keys)  # lowered once a new attempt is no longer possible
         self.unresponsive: set[int] = set()  # missed a grace period, and have not answered since
         self.offline: set[int] = set()  # `unresponsive` too, but without having had a grace period
+        self.avoided: set[int] = set()  # by `AvoidValidators`, and have not answered since
         self.open_tasks: dict[int, OpenTask] = {}
         self.closed_ms: dict[OpenTask, int] = {}
         self.closed_assignees: dict[int, tuple[int, ...]] = {}  # by task ID
@@ -138,6 +139,7 @@ class TaskRegistry:
         statistics.answers.append((task, entry))
         self.unresponsive.discard(validator)
         self.offline.discard(validator)
+        self.avoided.discard(validator)
         if isinstance(entry, ReportEntry):
             statistics.token_count = max(statistics.token_count, entry.message.body.token_count)
         task.add_answer(validator, entry)

@@ -112,9 +112,11 @@ class SumAssigner:
         return has_answered and not self.has_failed(validator)
 
     def has_failed(self, validator: int) -> bool:
-        """Return whether `validator` is suspended, or has missed a report or too many sums."""
+        """Return whether `validator` is excluded, or has missed a report or too many sums."""
         registry = self.registry
         if validator in registry.unresponsive or validator in registry.suspended:
+            return True
+        if validator in registry.avoided:
             return True
         statistics = registry.statistics[validator]
         is_absent = statistics.last_answer_ms is None and statistics.missed_count > 0
