@@ -26,7 +26,7 @@ from hearthline.coordinator.components import Coordinator
 from hearthline.coordinator.endpoints import EndpointTable
 from hearthline.protocol.committees.messages import FeedRequest
 from hearthline.protocol.committees.records import TreeView
-from hearthline.protocol.committees.tasks import Feed
+from hearthline.protocol.committees.tasks import Feed, ScoreTask, SumTask
 from hearthline.protocol.crypto import (
     Count,
     Digest,
@@ -294,6 +294,11 @@ async def get_feed(
         feed = replica.machine.get_feed(number, key, parameters.cursor)
         return feed.is_finished or bool(feed.events)
 
+    def is_urgent() -> bool:
+        events = replica.machine.get_feed(number, key, parameters.cursor).events
+        is_sealed = replica.machine.phase is not Phase.REVEAL
+        return is_sealed or any(isinstance(event, ScoreTask | SumTask) for event in events)
+
     # Only a staked key can have events, so polls for other keys never compete with the round.
     waiters = replica.public_waiters
     if key in replica.machine.pool.stakes:
@@ -308,8 +313,11 @@ async def get_feed(
             coordinator.poll_expiries_s[key] = arrival_time + timeout_s + REQUEST_TIMEOUT_S
     if not await coordinator.reader.wait_until(has_changed, waiters, key, timeout_s):
         await coordinator.reader.wait_for_barrier(arrival_time)
-    elif delay_s := min(_reserve_feed_delay_s(coordinator), timeout_s):
-        await replica.waiters.wait_for_topic("status", delay_s)  # the seal ends the delay
+    elif not is_urgent() and (delay_s := min(_reserve_feed_delay_s(coordinator), timeout_s)):
+        if replica.machine.is_finalizing:
+            await coordinator.reader.wait_until(is_urgent, replica.waiters, key, delay_s)
+        else:
+            await replica.waiters.wait_for_topic("status", delay_s)  # the seal ends the delay
     if waiters is replica.waiters:
         coordinator.feed_read_times_s[key] = time.monotonic()
     return replica.machine.get_feed(number, key, parameters.cursor)

@@ -29,7 +29,8 @@ CONNECTION_ATTEMPT_COUNT = 2  # one packet may be lost, or this process may have
 async def probe_silent_nodes(coordinator: Coordinator) -> None:
     """As the writer, probe the nodes that have missed a heartbeat, until cancelled."""
     replica, http_slots = coordinator.replica, asyncio.Semaphore(MAX_CONCURRENT_PROBES)
-    probes: dict[str, asyncio.Task[None]] = {}
+    # By node, and by whether it began after the deadline.
+    probes: dict[tuple[str, bool], asyncio.Task[None]] = {}
 
     async def probe_node(node: StorageNode, start_ms: int) -> None:
         if await has_node_stopped(coordinator.peers.session, node.url, http_slots):
@@ -45,16 +46,16 @@ async def probe_silent_nodes(coordinator: Coordinator) -> None:
                 continue
             # A node may have returned since an earlier probe, so the seal needs a later one.
             now_ms, deadline_ms = status.now_ms, status.reveal_deadline_ms
-            if now_ms < deadline_ms:
+            if not (is_late := now_ms >= deadline_ms):
                 delay_s = min(delay_s, (deadline_ms - now_ms) / 1000 + MIN_RETRY_DELAY_S)
             pool, timeout_ms = replica.machine.pool, replica.machine.parameters.storage_timeout_ms
-            probes = {name: probe for name, probe in probes.items() if not probe.done()}
-            names = set(pool.storage_health.get_down_nodes(timeout_ms // 3)) - probes.keys()
+            probes = {key: probe for key, probe in probes.items() if not probe.done()}
+            names = set(pool.storage_health.get_down_nodes(timeout_ms // 3))
             for node in pool.storage_nodes:
-                health = pool.storage_health.nodes[node.name]
-                is_outdated = health.probed_ms < deadline_ms <= now_ms
-                if node.name in names and (is_outdated or not health.is_stopped):
-                    probes[node.name] = tasks.create_task(probe_node(node, now_ms))
+                health, key = pool.storage_health.nodes[node.name], (node.name, is_late)
+                is_due = not health.is_stopped or (is_late and health.probed_ms < deadline_ms)
+                if node.name in names and is_due and key not in probes:
+                    probes[key] = tasks.create_task(probe_node(node, now_ms))
 
 
 async def has_node_stopped(

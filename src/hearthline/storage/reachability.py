@@ -62,7 +62,10 @@ async def _probe_peers(
     peers = context.peers
     live_names = [name for name in peers.urls if name not in excluded_names]
     names = peers.placement.spread_nodes([context.name, *peers.sort_by_distance(live_names)])
-    names = [name for name in names if name != context.name]
+    names.remove(context.name)
+    # Any hosts will do, and the log entry of a sum waits for their answers.
+    site = (sites := peers.placement.sites).get(context.name)
+    names.sort(key=lambda name: (peers.health.get_rank(name), sites[name] != site))
 
     async def run_attempt(attempt: NodeRequest) -> int:
         try:
