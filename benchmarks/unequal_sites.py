@@ -175,13 +175,9 @@ async def run_round(cluster, namespace_paths, options, seed):
     )
     status = await cluster.coordinator.get_status()
     deadline_s = time.monotonic() + (status.reveal_deadline_ms - status.now_ms) / 1000
+    leads_s = [1] * options.last_workers + [rng.triangular(1, options.burst_s, 1) for _ in indexes]
     reveals = [
-        (
-            index,
-            build_commit_request(item.commit),
-            item.reveal,
-            rng.triangular(1, options.burst_s, 1),
-        )
+        (index, build_commit_request(item.commit), item.reveal, leads_s[index])
         for index, item in enumerate(submissions)
     ]
     paths = {f"clients-{site}": cluster.pool.path / f"{site}.pickle" for site in range(SITE_COUNT)}
@@ -280,6 +276,7 @@ def main():
     parser.add_argument("directory", help="a directory for the nodes' data")
     parser.add_argument("--nodes", type=int, default=15)
     parser.add_argument("--workers", type=int, default=450)
+    parser.add_argument("--last-workers", type=int, default=0, help="that all start last")
     parser.add_argument("--update-mb", type=float, default=2.2)
     parser.add_argument("--burst-s", type=float, default=20, help="first reveal to deadline")
     parser.add_argument("--readers", type=int, default=2, help="of each logged reveal")

@@ -220,7 +220,9 @@ def test_each_join_node_in_turn_gets_all_sums_of_a_stalled_round():
     pool, storage = (
         create_vetted_pool(20, **MANY_SUMS),
         SimpleNamespace(
-            rank_join_nodes=lambda *_: ["a", "b", "c"], placement=Placement(world.STORAGE_NODES)
+            rank_join_nodes=lambda *_: ["a", "b", "c"],
+            placement=Placement(world.STORAGE_NODES),
+            lagging_names=[],
         ),
     )
     pool.is_entry_lost = lambda entry: isinstance(entry, MeanEntry)

@@ -7,12 +7,18 @@ from unittest.mock import Mock
 import pytest
 
 from hearthline.client.storage import StorageClient
+from hearthline.protocol.committees.tasks import SumTask
 from hearthline.protocol.entries import HeartbeatEntry
 from hearthline.protocol.genesis import StorageNode
 from hearthline.protocol.parameters import Parameters
+from hearthline.protocol.placement import Placement
 from hearthline.protocol.rounds.storage_health import StorageHealth, StorageLags
 from hearthline.storage import balancing, copy_queues, node
+from hearthline.storage.allowances import UploadStart
 from hearthline.storage.balancing import LoadBalancer
+from hearthline.storage.start_proofs import StartProofs
+from hearthline.validator.sums import list_sum_nodes
+from tests.storage.test_allowances import DEADLINE_MS, KEY, Node
 from tests.storage.test_copysets import build_config, reveal_at
 from tests.support.storage_cluster import run_cluster, wait_until
 
@@ -55,10 +61,11 @@ def test_workers_of_a_lagging_node_spread_over_the_healthy_nodes_of_its_site(clo
         ({"a0": 0.2}, 2, 0),
         (dict.fromkeys(NAMES, 8.0) | {"a0": 11.0}, 2, 0),
         ({"a0": 2.0}, 100, 0),
-        ({"a0": 9.0}, 1.4, 0),
-        ({"a0": 9.0}, 2, 0.08),
+        ({"a0": 9.0}, 0.3, 0),
+        ({"a0": 9.0}, 0.7, 0.08),
+        ({"a0": 9.0}, 9, 0.3),
     ],
-    ids=["no-backlog", "general-overload", "time-to-drain", "no-time-to-move", "distant-worker"],
+    ids=["no-backlog", "general-overload", "time-to-drain", "no-time", "distant", "very-distant"],
 )
 def test_no_worker_moves_without_a_gain(clock, backlogs_s, remaining_s, round_trip_s):
     balancer = create_balancer(backlogs_s, remaining_s)
@@ -108,6 +115,32 @@ def test_silent_node_is_avoided_near_the_deadline_before_it_is_down(remaining_s,
     assert any(balancer._context.peers.health.get_rank("b0")) is is_suspected
 
 
+@pytest.mark.parametrize(("others_ms", "expected"), [(300, ["b0"]), (2000, [])])
+def test_only_a_node_far_behind_the_median_is_named_to_readers(clock, others_ms, expected):
+    balancer = create_balancer({})
+    balancer.record_lags(StorageLags(dict.fromkeys(NAMES, others_ms) | {"b0": 3000}, {}))
+    assert balancer.lagging_names == expected
+    balancer.record_lags(StorageLags({}, {}))  # as in a commit window
+    assert balancer.lagging_names == []
+
+
+@pytest.mark.parametrize(("move_ms", "expected_ms"), [(100, 400), (1000, 1300), (1100, 0)])
+def test_referral_credits_only_a_prompt_move(move_ms, expected_ms):
+    start = UploadStart(DEADLINE_MS - 1500, DEADLINE_MS - 1200)
+    (receiver := Node(start.issued_ms + move_ms)).allowances.start_wait(KEY, receiver.now_ms, True)
+    receiver.allowances.finish_wait(KEY, receiver.now_ms)
+    for _ in range(3):  # a repetition adds nothing
+        receiver.allowances.credit_referral(KEY, start)
+    assert receiver.find_expiry_ms(1000) == expected_ms
+
+
+@pytest.mark.parametrize(("lagging_name", "expected"), [("a0", []), ("b0", ["a0", "b0", "c0"])])
+def test_sum_goes_to_any_near_node_if_its_own_lags(lagging_name, expected):
+    storage = SimpleNamespace(placement=Placement(NODES), site="a", lagging_names=[lagging_name])
+    task = Mock(SumTask, part_length=1, sum_index=0)
+    assert list_sum_nodes(storage, Mock(), 1, task) == expected
+
+
 def run_lagging_node(pool, name):
     copy_queues.NodeBacklog.age_s = 10_000.0
     return node.run_storage(pool, name)
@@ -152,6 +185,13 @@ async def test_lagging_node_gets_neither_reveals_nor_copies(tmp_path):
         assert "storage-0" in cluster.client.placement.copysets["storage-2"]
         await wait_until(is_spared)
 
+        async def is_read_last():
+            await reader.send_request("storage-4", "GET", "/healthz", dict)
+            return reader.sort_by_distance(["storage-0", "storage-4"])[-1] == "storage-0"
+
+        (reader := cluster.create_client()).site = "a"
+        await wait_until(is_read_last)
+
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
 async def test_worker_returns_if_the_recommended_node_has_failed(tmp_path, fault):
@@ -160,3 +200,17 @@ async def test_worker_returns_if_the_recommended_node_has_failed(tmp_path, fault
         getattr(cluster.processes, fault)("storage-1")
         expected = ["storage-0 refers to storage-1", "storage-0 started", "storage-0 sent"]
         await reveal_at_home(cluster, submissions, lambda events: events[1:4] == expected)
+
+
+@pytest.mark.parametrize(("key", "expected_ms"), [(KEY, 400), ((1, "other"), 0)])
+def test_referral_of_one_node_counts_at_another_for_the_same_key(key, expected_ms):
+    def create_proofs(name, allowances):
+        context = Mock(get_seeds=lambda number: Mock(checksum="secret"))
+        context.name, heartbeats = name, Mock(read_clock_ms=lambda: DEADLINE_MS - 700)
+        heartbeats.planner.allowances = allowances
+        return StartProofs(context, heartbeats)
+
+    proof = create_proofs("a0", None).issue_referral(key, DEADLINE_MS - 1000)
+    receiver = Node(DEADLINE_MS - 600)
+    create_proofs("a1", receiver.allowances).redeem_proof(KEY, proof)
+    assert receiver.find_expiry_ms(1000) == expected_ms

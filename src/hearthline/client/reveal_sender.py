@@ -48,6 +48,13 @@ class UploadState(msgspec.Struct, frozen=True):
     interrupted_ms: int = 0  # for peers: the latest pool time at which it had a fault
 
 
+class Referral(msgspec.Struct, frozen=True):
+    """A node that lags has not taken the body. Any node credits the move for `start_proof`."""
+
+    node: str  # a less busy one
+    start_proof: str
+
+
 class UploadReport(msgspec.Struct, omit_defaults=True):
     """One line of a response of `REPORTS_CONTENT_TYPE`. The last has no `state`."""
 
@@ -57,7 +64,7 @@ class UploadReport(msgspec.Struct, omit_defaults=True):
     receipt: Signed[Receipt] | None = None
     refusal: Refusal | None = None
     stages_ms: dict[str, int] = {}  # instead of the header `Server-Timing`
-    next_node: str = ""  # with `may_move`: a less busy node, which should get the body instead
+    referral: Referral | None = None  # only if the request has `may_move`
 
 
 class ReferralError(Exception):
@@ -229,8 +236,10 @@ class RevealSender(ABC):
                 if report.state is None:
                     self.stages_ms = report.stages_ms
                     await response.read()  # the connection is reusable only after the last chunk
-                    if report.next_node:
-                        raise ReferralError(report.next_node)
+                    if report.referral is not None:
+                        transfer.start_proof = report.referral.start_proof
+                        transfer.proof_s = time.monotonic()
+                        raise ReferralError(report.referral.node)
                     if report.refusal is not None:
                         raise RefusedError.from_refusal(report.refusal)
                     return msgspec.json.encode(report.receipt)

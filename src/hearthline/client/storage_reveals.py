@@ -145,10 +145,10 @@ class RevealUpload(RevealSender):
         try:
             return await self._send_data(transfer, query, may_resume)
         except ReferralError as referral:
-            self._may_move, timeout_s = False, STALL_TIMEOUT_S + time.monotonic() - transfer.start_s
+            self._may_move = False
             self._record_event(transfer.name, f"refers to {referral.name}")
             with contextlib.suppress(*REQUEST_ERRORS):
-                async with asyncio.timeout(timeout_s):
+                async with asyncio.timeout(STALL_TIMEOUT_S):
                     if (await self._fetch_state(referral.name)).is_connected:
                         raise
             raise ReferralError(transfer.name) from None
@@ -168,15 +168,13 @@ class RevealUpload(RevealSender):
         return query
 
     def _finish_transfer(self, task: asyncio.Task[Signed[Receipt]]) -> Signed[Receipt] | None:
-        name = (transfer := self._transfers.pop(task)).name
+        name = self._transfers.pop(task).name
         try:
             receipt, self.receipt_node = task.result(), name
             return receipt
         except ReferralError as referral:  # not a fault, so the first node stays the second choice
             self._transfer_count -= 1
             self._names = deque(dict.fromkeys([referral.name, name, *self._names]))
-            with contextlib.suppress(ValueError):
-                self._history.remove(transfer)
         except RefusedError as error:
             if error.code in _CORRUPTION_CODES and self._corruption_count < _MAX_CORRUPTION_COUNT:
                 self._corruption_count += 1  # the bytes may have changed in transit

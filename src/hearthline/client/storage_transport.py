@@ -5,6 +5,7 @@ import contextlib
 import os
 import re
 import sys
+import time
 from collections.abc import AsyncGenerator, AsyncIterator, Awaitable, Callable, Iterable
 from functools import partial
 from http import HTTPStatus
@@ -38,6 +39,7 @@ BodyReader = Callable[[aiohttp.ClientResponse], Awaitable[bytes]]
 MESSAGE_HEADER = "Hearthline-Message"
 RECEIPT_HEADER = "Hearthline-Receipt"  # of the commit; a node then needs no log to take its reveal
 NODE_HEADER = "Hearthline-Node"  # the node for which a request with the peer token is meant
+LAGGING_HEADER = "Hearthline-Lagging"  # the nodes that are far behind the others, with commas
 HEALTH_DETAILS_PATH = "/healthz/details"  # the fields of `/healthz`, even if the disk is faulty
 CHUNK_SIZE = 2**19
 
@@ -62,6 +64,7 @@ class StorageTransport:
         self.warm_names: set[str] = set()  # to which connections are past TCP's slow start
         self.read_slots: dict[str, asyncio.Semaphore] = {}  # one per warmed connection to a node
         self.upload_limiter: UploadLimiter | None = None  # of reveals and uplink probes
+        self._lagging: tuple[list[str], float] = ([], 0.0)  # the latest names, and their expiry
         self._session = session
         self._owns_session = session is None
         self.round_number = 0  # of the latest status
@@ -104,11 +107,18 @@ class StorageTransport:
         ranking, down_names = self.placement.rank_nodes(digest), self.health.down_names
         return self.placement.spread_nodes(name for name in ranking if name not in down_names)
 
+    @property
+    def lagging_names(self) -> list[str]:
+        """The nodes that were far behind the others, by a recent response of any node."""
+        names, expiry_s = self._lagging
+        return names if time.monotonic() < expiry_s else []
+
     def sort_by_distance(self, names: Iterable[str]) -> list[str]:
-        """Return `names` in random order, but healthy, near and then warm nodes first."""
+        """Return `names` in random order, but healthy, prompt, near and then warm nodes first."""
         sites, names = self.placement.sites, list(names)
         SYSTEM_RANDOM.shuffle(names)
         names.sort(key=lambda name: (sites.get(name, "") != self.site, name not in self.warm_names))
+        names.sort(key=self.lagging_names.__contains__)
         return self.health.sort_nodes(names)
 
     def split_upload(self, data: Buffer) -> AsyncGenerator[Buffer, None]:
@@ -156,6 +166,8 @@ class StorageTransport:
                     self.routes.start_check(name)
                     raise
                 request.is_answered, request.interrupt = True, response.close
+                if text := response.headers.get(LAGGING_HEADER):
+                    self._lagging = (text.split(","), time.monotonic() + RESEND_TIMEOUT_S)
                 async with response:
                     if relay_url is None:
                         self.routes.record_response(name)

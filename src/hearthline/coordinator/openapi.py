@@ -113,7 +113,7 @@ _STORAGE_OPERATIONS = (
                 bool,
                 Meta(
                     description="With `Expect: 100-continue`: a node that lags may answer with the"
-                    " line `{next_node}`. Send the reveal there, without `may_move`."
+                    " line `{referral: {node, start_proof}}`. Send the reveal there at once."
                 ),
             ],
         },

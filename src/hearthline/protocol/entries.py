@@ -83,7 +83,7 @@ class HeartbeatEntry(LogEntry, frozen=True, omit_defaults=True):
     early_cut: Interval | None = None  # its latest cut that was over before the reveals' send-by
     has_delayed_uploads: bool = False  # that may end past the deadline, or copies on a full link
     has_delayed_reveals: bool = False  # complete, timely ones that it has not logged for long
-    backlog_ms: Count = 0  # in a reveal window: the recent wait for a first copy; no rule uses it
+    backlog_ms: Count = 0  # after the commits: the recent wait for a first copy; no rule uses it
 
 
 class SlowLinksEntry(LogEntry, frozen=True):

@@ -194,6 +194,12 @@ class UploadAllowances:
             clock.moved_ms = max(clock.moved_ms, clock.claimed_ms * has_node_failed)
             clock.has_moved, clock.claimed_ms = clock.has_moved or clock.moved_ms > 0, 0
 
+    def credit_referral(self, key: UploadKey, start: UploadStart) -> None:
+        """Credit the time since `start` at a node that declined `key`, if it has moved at once."""
+        clock = self._open_clocks.get(key)
+        if clock and clock.start_ms - start.issued_ms <= MIN_DELAY_MS:
+            clock.moved_ms = max(clock.moved_ms, clock.start_ms - start.start_ms)
+
     def get_start(self, key: UploadKey, now_ms: int) -> UploadStart | None:
         """Return what another node may credit if this one fails, if `key` is timely at its pace."""
         if not (clock := self._clocks.get(key)) or clock.claimed_ms:

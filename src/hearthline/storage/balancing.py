@@ -5,20 +5,25 @@ general overload adds no traffic. See journal/load-balancing.md.
 """
 
 import math
+import statistics
 import time
 from collections.abc import Callable, Sequence
 
+from aiohttp import web
+
 from hearthline.client.retries import SYSTEM_RANDOM
+from hearthline.client.storage_transport import LAGGING_HEADER
 from hearthline.protocol.placement import SUBSTITUTE_COUNT
 from hearthline.protocol.rounds.storage_health import StorageLags
 from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
-from hearthline.timing import NODE_TIMEOUT_S, RESEND_TIMEOUT_S
+from hearthline.timing import RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 
 _NORMAL_BACKLOG_COUNT = 10  # transfers of an update
 _MARGINS_UNTIL_DEADLINE = 8  # a move has a cost, and an early backlog may still drain
 _BACKLOG_RATIO = 1.5  # to the backlog of the other node, above which work begins to move
-_MOVE_ROUND_TRIPS = 12  # a handshake, a probe, a request for a turn, and TCP's slow start
+_MAX_LAGGING_COUNT = 16  # in a header
+_MOVE_ROUND_TRIPS = 5  # the referral, a handshake, a probe, and the next request
 
 
 class LoadBalancer:
@@ -30,6 +35,7 @@ class LoadBalancer:
         get_backlog_s: Callable[[], float],
         get_remaining_s: Callable[[], float],
     ) -> None:
+        self.lagging_names: list[str] = []  # far behind the median node; readers avoid them
         self._context = context
         self._get_backlog_s = get_backlog_s  # of this node
         self._get_remaining_s = get_remaining_s  # until the reveal deadline
@@ -53,14 +59,24 @@ class LoadBalancer:
         """Adopt the log's view. A silent node gets no copy long before it counts as down."""
         for name, backlog_ms in lags.backlogs_ms.items():
             self.record_backlog(name, backlog_ms / 1000)
+        peaks_s = {name: self._get_peak_s(name) for name in lags.backlogs_ms}
+        limit_s = self._compute_limit_s(statistics.median_low(peaks_s.values() or [0.0]))
+        names = [name for name, peak_s in peaks_s.items() if peak_s > limit_s]
+        self.lagging_names = sorted(names, key=peaks_s.__getitem__)[-_MAX_LAGGING_COUNT:]
         for name, silence_ms in lags.silences_ms.items():
             if name != self._context.name and silence_ms > 1000 * self._compute_margin_s():
                 self._context.peers.health.suspect_node(name)
 
+    async def add_header(self, request: web.Request, response: web.StreamResponse) -> None:
+        """Name the lagging nodes in `response`, since only storage nodes send heartbeats."""
+        if self.lagging_names:
+            response.headers[LAGGING_HEADER] = ",".join(self.lagging_names)
+
     def choose_next_home(self, round_trip_s: float) -> str | None:
         """Return the node of this site to which a worker at `round_trip_s` should send instead."""
         context, sites = self._context, self._context.peers.placement.sites
-        if self._get_remaining_s() < NODE_TIMEOUT_S + _MOVE_ROUND_TRIPS * round_trip_s:
+        move_s = _MOVE_ROUND_TRIPS * round_trip_s
+        if move_s > STALL_TIMEOUT_S or self._get_remaining_s() < move_s + timing.MOVE_MARGIN_S:
             return None
         if self.measure_backlog_s() < self._compute_margin_s():
             return None
@@ -98,9 +114,12 @@ class LoadBalancer:
         if not other_names:
             return None
         other = min(other_names, key=self._get_peak_s)
-        limit_s = self._compute_margin_s() + _BACKLOG_RATIO * self._get_peak_s(other)
+        limit_s = self._compute_limit_s(self._get_peak_s(other))
         limit_s += SYSTEM_RANDOM.uniform(0, timing.BACKLOG_RAMP_S)
         return other if self._get_peak_s(name) > limit_s else None
+
+    def _compute_limit_s(self, other_backlog_s: float) -> float:
+        return self._compute_margin_s() + _BACKLOG_RATIO * other_backlog_s
 
     def _compute_margin_s(self) -> float:
         margin_s = min(self._get_remaining_s() / _MARGINS_UNTIL_DEADLINE, RESEND_TIMEOUT_S)

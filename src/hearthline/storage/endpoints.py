@@ -138,6 +138,7 @@ class StorageServer:
         home.add_routes(application)
         self._node.log_archive.add_routes(application)
         self._node.orphans.add_routes(application, self._require_peer)
+        application.on_response_prepare.append(self._node.copier.balancer.add_header)
         application[ADMISSION_QUEUES].update(self._node.ingress.admission_queues)
         store, registry = self._context.store, application[service.METRICS_REGISTRY]
         gauges: list[tuple[str, str, Callable[[], float]]] = [
@@ -215,8 +216,8 @@ class StorageServer:
     async def _put_reveal(self, request: web.Request) -> web.StreamResponse:
         message = _read_header_message(request, Signed[Reveal])
         query = service.read_parameters(request, RevealQuery)
-        if query.may_move and (name := self._node.reveals.choose_next_node(request, message)):
-            return encode_referral(name)
+        if query.may_move and (referral := self._node.reveals.refer_reveal(request, message)):
+            return encode_referral(referral)
 
         async def receive_reveal() -> Signed[Receipt]:
             with convert_token_refusal():

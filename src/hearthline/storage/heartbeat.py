@@ -13,7 +13,7 @@ from hearthline.client.coordinator import is_stale_request
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.records import Phase
-from hearthline.protocol.rounds.storage_health import compute_connection_timeout_ms
+from hearthline.protocol.rounds.storage_health import StorageLags, compute_connection_timeout_ms
 from hearthline.storage.allowances import UploadTick
 from hearthline.storage.balancing import LoadBalancer
 from hearthline.storage.closing import TICK_INTERVAL_MS, Heartbeat, HeartbeatPlanner, Tick
@@ -85,7 +85,7 @@ class HeartbeatLogger:
         while True:
             tick = self._read_tick()
             backlog_ms = 0
-            if self.balancer and tick.phase is Phase.REVEAL:
+            if self.balancer and tick.phase not in (Phase.COMMIT, Phase.FINAL):
                 backlog_ms = 1 + int(1000 * self.balancer.measure_backlog_s())
             if heartbeat := self.planner.process_tick(tick):
                 entry = replace(heartbeat.entry, backlog_ms=backlog_ms)
@@ -141,5 +141,5 @@ class HeartbeatLogger:
         self._logged_s = time.monotonic()
         self._log_id = outcome.log_id if self._log_id is None else self._log_id
         self.planner.process_acknowledgement(heartbeat, *outcome.log_time_ms)
-        if self.balancer and outcome.storage_lags:
-            self.balancer.record_lags(outcome.storage_lags)
+        if self.balancer:
+            self.balancer.record_lags(outcome.storage_lags or StorageLags({}, {}))

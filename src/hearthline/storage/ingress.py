@@ -34,7 +34,7 @@ _STAMPS_PER_ITERATION = 256
 _RECEIVE_BUFFER_FACTOR = 2  # over the size of an update, for TLS and the overhead of packets
 _FULL_BUFFER_SHARE = 0.25  # of `SO_RCVBUF`, half of which is for the overhead of packets
 _LAST_DATA_RECV = slice(52, 56)  # of Linux's struct tcp_info
-_ROUND_TRIP_US = slice(68, 72)  # likewise
+_MIN_ROUND_TRIP_US = slice(148, 152)  # likewise
 
 
 class Chunk(NamedTuple):
@@ -292,8 +292,8 @@ def is_asking_for_turn(request: web.Request) -> bool:
 
 
 def get_round_trip_s(request: web.Request) -> float:
-    """Return the kernel's estimate for the connection of `request`, or 0."""
-    return _read_tcp_info(request, _ROUND_TRIP_US) / 10**6
+    """Return the shortest round trip on the connection of `request`, or 0 if that is unknown."""
+    return _read_tcp_info(request, _MIN_ROUND_TRIP_US) / 10**6
 
 
 async def defer_continue(request: web.Request) -> None:

@@ -13,7 +13,12 @@ import msgspec
 from aiohttp import web
 
 from hearthline import service
-from hearthline.client.reveal_sender import REPORTS_CONTENT_TYPE, UploadReport, UploadState
+from hearthline.client.reveal_sender import (
+    REPORTS_CONTENT_TYPE,
+    Referral,
+    UploadReport,
+    UploadState,
+)
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import RefusedError
 from hearthline.protocol.messages import Receipt
@@ -24,9 +29,9 @@ _LATE_INTERVAL_SHARE = 0.25  # of the request's age, once no repetition of it co
 _HEADERS = {"Content-Type": REPORTS_CONTENT_TYPE, "X-Accel-Buffering": "no"}  # nginx must not wait
 
 
-def encode_referral(name: str) -> web.Response:
-    """Send a worker to the node `name`. The connection ends, since it still owes a body."""
-    body = msgspec.json.encode(UploadReport(next_node=name)) + b"\n"
+def encode_referral(referral: Referral) -> web.Response:
+    """Send a worker to another node. The connection ends, since it still owes a body."""
+    body = msgspec.json.encode(UploadReport(referral=referral)) + b"\n"
     (response := web.Response(body=body, headers=_HEADERS)).force_close()
     return response
 

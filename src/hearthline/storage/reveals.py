@@ -21,7 +21,7 @@ import msgspec
 from aiohttp import web
 from msgspec.structs import replace
 
-from hearthline.client.reveal_sender import UploadState
+from hearthline.client.reveal_sender import Referral, UploadState
 from hearthline.client.storage_transport import CHUNK_SIZE, RECEIPT_HEADER
 from hearthline.pool.files import compute_blob_ref
 from hearthline.protocol.crypto import Count, PublicKey, Signed
@@ -61,7 +61,7 @@ class RevealQuery(msgspec.Struct, frozen=True):
     previous_node: str = ""  # to which the worker has sent the same reveal, perhaps in time
     start_proof: str = ""  # the latest `UploadState.start_proof` of a node that has failed
     report_ms: Count | None = None  # the interval of `ProgressReporter`
-    may_move: bool = False  # the worker accepts `UploadReport.next_node` instead of its turn
+    may_move: bool = False  # the worker accepts a `Referral` instead of its turn
 
 
 @dataclass(eq=False)
@@ -103,15 +103,20 @@ class RevealReceiver:
         self._forwarded_keys: set[RevealKey] = set()  # a worker can make its early copies fail
         self._stamped: dict[RevealKey, _StampedReveal] = {}
 
-    def choose_next_node(self, request: web.Request, message: Signed[Reveal]) -> str | None:
-        """Return a less busy node for `request`, unless the move would lose bytes or a credit."""
+    def refer_reveal(self, request: web.Request, message: Signed[Reveal]) -> Referral | None:
+        """Return a less busy node for `request`, unless the move would lose bytes or time."""
         key = get_reveal_key(message)
         has_begun = key in self._stamped or key in self._incomplete.uploads
         if has_begun or not is_asking_for_turn(request):
             return None
-        if self._heartbeats.read_clock_ms() - self._ingress.get_arrival_ms(request) >= MIN_DELAY_MS:
+        arrival_ms = self._ingress.get_arrival_ms(request)
+        if self._heartbeats.read_clock_ms() - arrival_ms >= MIN_DELAY_MS:  # it may be leaving
             return None
-        return self._copier.balancer.choose_next_home(get_round_trip_s(request))
+        if not (name := self._copier.balancer.choose_next_home(get_round_trip_s(request))):
+            return None
+        self._context.check_signature(message)
+        proof = self._proofs.issue_referral(key, arrival_ms)
+        return Referral(name, proof) if proof else None
 
     async def receive_reveal(
         self, request: web.Request, message: Signed[Reveal], query: RevealQuery

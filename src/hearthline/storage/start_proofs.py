@@ -1,6 +1,7 @@
-"""Lets an upload that moves from a failed node keep the time at which it began.
+"""Lets an upload that moves from a failed or a lagging node keep the time at which it began.
 
-The first node signs that time with the round's secret, and the next checks that it has failed.
+The first node signs that time with the round's secret. The next checks that it has failed, unless
+it has itself referred the worker.
 """
 
 import asyncio
@@ -16,7 +17,8 @@ from hearthline.storage.heartbeat import HeartbeatLogger
 from hearthline.storage.reachability import NODE_STATE_PATH
 from hearthline.timing import NODE_TIMEOUT_S
 
-_PROOF_PATTERN = re.compile(r"([0-9]{1,18})\.([0-9]{1,18})\.([0-9a-f]{64})\.(.+)")
+_PROOF_PATTERN = re.compile(r"([0-9]{1,18})\.([0-9]{1,18})\.([0-9a-f]{64})\.(.*)")
+_REFERRAL = ""  # instead of the name of the first node
 
 
 class StartProofs:
@@ -31,16 +33,25 @@ class StartProofs:
         """Return the proof for the upload `key`, or "" unless that is timely at its pace."""
         now_ms = self._context.coordinator.get_max_pool_time_ms()
         start = self._allowances.get_start(key, now_ms) if now_ms else None
-        if start is None or not (mac := self._compute_mac(key, start, self._context.name)):
-            return ""
-        return f"{start.start_ms}.{start.issued_ms}.{mac}.{self._context.name}"
+        return self._encode_proof(key, start, self._context.name) if start else ""
+
+    def issue_referral(self, key: UploadKey, arrival_ms: int) -> str:
+        """Return the proof for the request of `arrival_ms`, which this node sends to another."""
+        start = UploadStart(arrival_ms, self._heartbeats.read_clock_ms())
+        return self._encode_proof(key, start, _REFERRAL)
+
+    def _encode_proof(self, key: UploadKey, start: UploadStart, name: str) -> str:
+        mac = self._compute_mac(key, start, name)
+        return mac and f"{start.start_ms}.{start.issued_ms}.{mac}.{name}"
 
     def redeem_proof(self, key: UploadKey, proof: str) -> None:
         """Credit the open upload `key` with its lost time. An invalid `proof` has no effect."""
         if match := _PROOF_PATTERN.fullmatch(proof):
             start, name = UploadStart(int(match[1]), int(match[2])), match[4]
             is_valid = hmac.compare_digest(match[3], self._compute_mac(key, start, name))
-            if is_valid and self._allowances.claim_start(key, start):
+            if is_valid and name == _REFERRAL:
+                self._allowances.credit_referral(key, start)
+            elif is_valid and self._allowances.claim_start(key, start):
                 self._context.start_task(self._decide_claim(key, name, start.issued_ms))
 
     def _compute_mac(self, key: UploadKey, start: UploadStart, name: str) -> str:

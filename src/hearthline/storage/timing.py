@@ -10,6 +10,7 @@ COPY_HEDGE_S = 0.4  # near the deadline; twice a distant copy with its fsync
 COPY_BATCH_S = 0.1  # that small updates wait for the previous batch: a distant round trip
 MIN_BACKLOG_MARGIN_S = 0.2  # by which the backlogs of equal nodes differ
 BACKLOG_RAMP_S = 0.4  # of further backlog, from the first work that leaves a node until all does
+MOVE_MARGIN_S = 0.4  # a referred worker must reach its next node before that closes the deadline
 BACKLOG_DECAY_S = 3.0  # time constant of a peak; several times the age of a peer's report
 DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
 

@@ -29,7 +29,10 @@ def list_sum_nodes(
         return []
     is_whole = task.value_count == spec.value_count and not task.part_length
     if task.part_length or not (is_whole or task.reissue_number):
-        return storage.placement.select_by_index(task.sum_index)
+        names = storage.placement.select_by_index(task.sum_index)
+        lagging_names = set(names).intersection(storage.lagging_names)
+        is_lagging = any(storage.placement.sites[name] == storage.site for name in lagging_names)
+        return [] if is_lagging else names  # any near node is better than a distant one
     names = storage.rank_join_nodes(spec, round_number)[:JOIN_NODE_COUNT]
     if task.reissue_number and names:  # they may not reach each other, so each in turn gets all
         return [names[(task.reissue_number - 1) % len(names)]]
