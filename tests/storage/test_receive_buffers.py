@@ -7,7 +7,7 @@ import msgspec
 import pytest
 
 from hearthline.client.wire import CommitRequest
-from hearthline.storage.ingress import is_buffer_full
+from hearthline.storage.ingress import Ingress, is_buffer_full
 from tests.support.storage_cluster import read_raw_response, run_cluster
 
 NODE = "storage-0"
@@ -36,6 +36,19 @@ async def test_reveal_is_timely_although_its_node_reads_it_after_the_deadline(tm
         response = await read_raw_response(reader)
         writer.close()
         assert "signature" in response
+
+
+@pytest.mark.parametrize(("bytes_per_s", "is_enlarged"), [(10**6, False), (3 * 10**8, True)])
+async def test_buffer_takes_a_whole_copy_only_on_a_fast_link(bytes_per_s, is_enlarged):
+    context, request = Mock(update_size=1_000_000), Mock()
+    context.parameters.storage_bytes_per_s = bytes_per_s
+    with socket.socket() as connection:
+        request.transport.get_extra_info.return_value = connection
+        initial_size = connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+        Ingress(context, Mock()).enlarge_receive_buffer(request, is_copy=True)
+        size = connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF)
+        assert size >= 2 * context.update_size if is_enlarged else size == initial_size
+        assert connection.getsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT) == 1
 
 
 def test_buffer_is_full_once_unread_bytes_hold_back_the_sender():

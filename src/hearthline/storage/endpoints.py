@@ -335,6 +335,7 @@ class StorageServer:
 
     async def _put_reveal_copies(self, request: web.Request) -> web.Response:
         self._require_peer(request)
+        self._node.ingress.enlarge_receive_buffer(request, is_copy=True)
         query = service.read_parameters(request, _CopiesQuery)
         blob = BlobRef(query.digest, query.size) if query.digest else None
         location = Location(BlobKind.UPDATE, query.round_number, query.copyset)
@@ -368,6 +369,7 @@ class StorageServer:
 
     async def _put_warmup(self, request: web.Request) -> web.StreamResponse:
         self._require_peer(request)
+        self._node.ingress.enlarge_receive_buffer(request, is_copy=True)
         return await self._node.warmer.answer_request(request)
 
     async def _compare_inventory(self, request: web.Request) -> web.Response:

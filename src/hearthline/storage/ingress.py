@@ -32,6 +32,7 @@ _ITERATIONS_TO_READ = 8  # of the event loop, from bytes in a new socket to thei
 # More than all other routes admit together, so that their floods cannot hold back a deadline.
 _STAMPS_PER_ITERATION = 256
 _RECEIVE_BUFFER_FACTOR = 2  # over the size of an update, for TLS and the overhead of packets
+_COPY_BUFFER_S = 0.01  # of link time, for each of about 20 connections from peers
 _FULL_BUFFER_SHARE = 0.25  # of `SO_RCVBUF`, half of which is for the overhead of packets
 _LAST_DATA_RECV = slice(52, 56)  # of Linux's struct tcp_info
 _MIN_ROUND_TRIP_US = slice(148, 152)  # likewise
@@ -114,18 +115,24 @@ class Ingress:
         size = max(self._context.update_size, sum(body.remaining_size for body in self._bodies))
         return _SLOWDOWN_BY_COPIES * self._context.compute_transfer_s(size) > remaining_s
 
-    def enlarge_receive_buffer(self, request: web.Request) -> None:
+    def enlarge_receive_buffer(self, request: web.Request, *, is_copy: bool = False) -> None:
         """Let the kernel take a whole update on the connection of `request` before any is read.
 
         Otherwise a busy node holds the bytes back at their sender, and then stamps them as late.
         Linux grows the buffer to fit `SO_RCVLOWAT`, up to half the maximum of `tcp_rmem`.
         `SO_RCVBUF` would end its automatic tuning, and is limited by the much lower `rmem_max`.
+        A distant copy needs the window to arrive in one round trip, but a slow link must be able
+        to pause it, so `is_copy` limits the size by the link's rate.
         """
+        context = self._context
+        size = _RECEIVE_BUFFER_FACTOR * context.update_size
+        if is_copy:
+            size = min(size, round(_COPY_BUFFER_S * context.parameters.storage_bytes_per_s))
         connection = request.transport and request.transport.get_extra_info("socket")
         if sys.platform == "linux" and connection:
             with contextlib.suppress(OSError):  # the connection is closed
-                for size in (_RECEIVE_BUFFER_FACTOR * self._context.update_size, 1):
-                    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, min(size, 2**30))
+                for value in (min(size, 2**30), 1):
+                    connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVLOWAT, value)
 
     def record_bytes(self, size: int) -> None:
         """Note `size` bytes of a body other than a reveal's."""

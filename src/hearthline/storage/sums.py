@@ -130,6 +130,7 @@ class SumReceiver:
             outcome.raise_refusal()
             seeds = await wait_for_coordinator(context.wait_for_seeds(claim.round_number))
         check_body_size(request, claim.size)
+        self._transfers.ingress.enlarge_receive_buffer(request, is_copy=True)
         with (
             self._upload_limit.acquire_slot((message.key, claim.round_number, claim.task_id)),
             context.store.disk.create_partial_file(0) as file,
