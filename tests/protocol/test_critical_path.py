@@ -270,5 +270,27 @@ def test_each_validator_measures_one_part_of_one_candidate_step():
 )
 def test_step_batch_has_equal_parts(validator_count, sequence_count, expected_count):
     opening = open_machine(validator_count, step_candidates=(350, 700)).get_opening()
-    spec = replace(world.SPEC, batch_sequence_count=sequence_count)
+    spec = replace(world.SPEC, batch_sequence_count=sequence_count, rank=1016)
     assert compute_step_part_count(spec, opening) == expected_count
+
+
+@pytest.mark.parametrize(
+    ("validator_count", "rank", "expected_count"),
+    [(41, 56, 1), (42, 56, 4), (96, 56, 4), (96, 128, 2), (96, 1016, 1)],
+)
+def test_votes_overlap_unless_merging_is_expensive(validator_count, rank, expected_count):
+    opening = open_machine(validator_count, step_candidates=(350, 700)).get_opening()
+    assert compute_step_part_count(replace(world.SPEC, rank=rank), opening) == expected_count
+
+
+def test_each_validator_has_early_and_late_seats_in_overlapping_step_votes():
+    pool = create_vetted_pool(12, jury_size=5)
+    pool.start_round(WORKERS[:10])
+    run_until(pool, lambda: pool.machine.committees.step_losses)
+    events = list_events(pool, tasks.StepTask)
+    seats = {(task.step, task.part_index, task.seat_index) for _, task in events}
+    assert len(seats) == len(events) == 3 * 4 * 5
+    assert {(key, task.seat_index) for key, task in events} == {
+        (key, index) for key, _ in events for index in range(5)
+    }
+    assert finish_round(pool).header.step

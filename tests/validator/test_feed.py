@@ -43,7 +43,7 @@ class StubbedThreads:
     def reserve_executor(self, priority):
         return contextlib.nullcontext(self)
 
-    async def run_job(self, function, adapter, tokens, priority):
+    async def run_job(self, function, adapter, tokens, priority, rank):
         return tokens.sum() / LOSS_SCALE
 
     async def call_with_scorer(self, score_updates, function, requests=None):

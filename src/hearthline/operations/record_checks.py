@@ -24,9 +24,9 @@ from hearthline.operations.transfer_checks import (
     recompute_rewards,
 )
 from hearthline.protocol.committees.evidence import find_evidence_problems
-from hearthline.protocol.committees.pay import iterate_paid_answers
 from hearthline.protocol.committees.penalties import check_penalties
 from hearthline.protocol.committees.sizes import fit_committee_size
+from hearthline.protocol.committees.step_search import count_disjoint_parts
 from hearthline.protocol.crypto import Digest, check_signatures, hash_tagged
 from hearthline.protocol.genesis import Genesis, Job, ModelSpec, compute_pool_id, decode_genesis
 from hearthline.protocol.ledger.refunds import RefundInputs
@@ -153,9 +153,11 @@ def find_stored_problems(
     yield from _check_step(record)
     yield from find_transfer_problems(body)
     yield from check_penalties(pool_id, record).problems
-    is_version_5 = header.protocol_version == v5.VERSION
-    pay_rule = frozen_pay.iterate_paid_answers if is_version_5 else iterate_paid_answers
-    yield from find_evidence_problems(pool_id, job.model, record, pay_rule)
+    if header.protocol_version == v5.VERSION:
+        frozen_rules = (frozen_pay.iterate_paid_answers, count_disjoint_parts)
+        yield from find_evidence_problems(pool_id, job.model, record, *frozen_rules)
+    else:
+        yield from find_evidence_problems(pool_id, job.model, record)
 
 
 def _compute_inheritance(genesis_json: bytes, previous: StoredRecord | None) -> dict[str, object]:

@@ -291,13 +291,14 @@ class ValidatorRound:
                     apply_mean, self.spec, adapter, velocity, mean, momentum, task.step
                 )
             tokens = np.split(await batch, task.part_count)[task.part_index]
-        count, priority = len(threads.executors), JobPriority.VOTE
+        count, priority, rank = len(threads.executors), JobPriority.VOTE, 0
         if isinstance(task, tasks.StepTask):
-            priority = JobPriority.BASELINE
+            priority, rank = JobPriority.BASELINE, task.seat_index
             count = max(count, count_step_jobs(self.spec, len(tokens)))
         parts = np.array_split(tokens, min(len(tokens), count))
         jobs = [
-            threads.run_job(compute_merged_loss, adapter, part, priority=priority) for part in parts
+            threads.run_job(compute_merged_loss, adapter, part, priority=priority, rank=rank)
+            for part in parts
         ]
         total = np.dot(await asyncio.gather(*jobs), [count_targets(part) for part in parts])
         return quantize_loss(float(total) / count_targets(tokens))

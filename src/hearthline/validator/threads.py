@@ -35,6 +35,9 @@ class JobPriority(enum.IntEnum):
     PRECOMPUTATION = 5
 
 
+_Waiter = tuple[JobPriority, int, int, asyncio.Future[ModelExecutor]]  # with rank and sequence
+
+
 class _ReplayCancelledError(Exception):
     """Unwinds the replay thread."""
 
@@ -65,7 +68,7 @@ class ModelThreads:
         self.earlier_job_token_count = 0  # of the replays on other networks
         self._network = network
         self._idle_executors = list(self.executors)
-        self._waiters: list[tuple[JobPriority, int, asyncio.Future[ModelExecutor]]] = []  # a heap
+        self._waiters: list[_Waiter] = []  # a heap
         self._sequence_numbers = itertools.count()
         weights = itertools.chain(network.model.parameters(), network.model.buffers())
         self._replay_network = copy.deepcopy(network, {id(tensor): tensor for tensor in weights})
@@ -129,10 +132,12 @@ class ModelThreads:
             self.change_pause_count(-1)
 
     @contextlib.asynccontextmanager
-    async def reserve_executor(self, priority: JobPriority) -> AsyncIterator[ModelExecutor]:
-        """Wait for an executor, behind the earlier callers with the same or a higher `priority`."""
+    async def reserve_executor(
+        self, priority: JobPriority, rank: int = 0
+    ) -> AsyncIterator[ModelExecutor]:
+        """Wait for an executor, in the order of `priority`, then of `rank`, then of the calls."""
         waiter: asyncio.Future[ModelExecutor] = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._waiters, (priority, next(self._sequence_numbers), waiter))
+        heapq.heappush(self._waiters, (priority, rank, next(self._sequence_numbers), waiter))
         with self.pause_replays():
             try:
                 self._assign_executors()
@@ -147,9 +152,10 @@ class ModelThreads:
         function: Callable[[Network, *ArgumentTs], ResultT],
         *arguments: *ArgumentTs,
         priority: JobPriority = JobPriority.VOTE,
+        rank: int = 0,
     ) -> ResultT:
         """Call the picklable `function` with a network, by default ahead of the backlog."""
-        async with self.reserve_executor(priority) as executor:
+        async with self.reserve_executor(priority, rank) as executor:
             return await executor.call_with_network(function, *arguments)
 
     async def run_replay(self, function: Callable[[Network], ResultT]) -> ResultT:

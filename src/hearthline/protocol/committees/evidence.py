@@ -1,7 +1,7 @@
 """Checks a final round's measurements, audits, losses and pay against validators' signatures."""
 
 from collections import Counter
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 
 from hearthline.protocol.committees import step_search
 from hearthline.protocol.committees.answer_checks import (
@@ -20,18 +20,25 @@ from hearthline.protocol.committees.sample_checks import SampleChecker
 from hearthline.protocol.committees.score_checks import ScoreChecker
 from hearthline.protocol.crypto import Digest, PublicKey, check_signatures
 from hearthline.protocol.genesis import ModelSpec
-from hearthline.protocol.records import RoundRecord
+from hearthline.protocol.records import RoundOpening, RoundRecord
 
 
 def find_evidence_problems(
-    pool_id: Digest, spec: ModelSpec, record: RoundRecord, pay_rule: PayRule = iterate_paid_answers
+    pool_id: Digest,
+    spec: ModelSpec,
+    record: RoundRecord,
+    pay_rule: PayRule = iterate_paid_answers,
+    count_step_parts: Callable[
+        [ModelSpec, RoundOpening], int
+    ] = step_search.compute_step_part_count,
 ) -> list[str]:
     """Return each result of `record` that the validators drawn for it have not signed."""
     body = record.body
     if [result.key for result in body.validators] != list(body.opening.validators):
         return ["the validators' results are not those of the opening's validators"]
     if record.header.abandon_reason is None and body.validators:
-        return list(_iterate_problems(pool_id, spec, record, pay_rule))
+        part_count = count_step_parts(spec, body.opening)
+        return list(_iterate_problems(pool_id, spec, record, pay_rule, part_count))
     has_outcomes = (
         body.audits
         or record.header.step_losses
@@ -43,7 +50,7 @@ def find_evidence_problems(
 
 
 def _iterate_problems(
-    pool_id: Digest, spec: ModelSpec, record: RoundRecord, pay_rule: PayRule
+    pool_id: Digest, spec: ModelSpec, record: RoundRecord, pay_rule: PayRule, part_count: int
 ) -> Iterator[str]:
     evidence = record.body.evidence
     of_audits = Evidence(audits=evidence.audits, penalized_reports=evidence.penalized_reports)
@@ -53,13 +60,15 @@ def _iterate_problems(
     yield from ScoreChecker(spec, record).iterate_problems()
     yield from AuditChecker(pool_id, spec, record).iterate_problems()
     yield from SampleChecker(pool_id, spec, record).iterate_problems()
-    yield from _TotalsChecker(spec, record).iterate_problems(pool_id, pay_rule)
+    yield from _TotalsChecker(spec, record).iterate_problems(pool_id, pay_rule, part_count)
 
 
 class _TotalsChecker(AnswerChecker):
-    def iterate_problems(self, pool_id: Digest, pay_rule: PayRule) -> Iterator[str]:
+    def iterate_problems(
+        self, pool_id: Digest, pay_rule: PayRule, part_count: int
+    ) -> Iterator[str]:
         yield from run_checks(
-            self._check_step_losses,
+            lambda: self._check_step_losses(part_count),
             self._check_evaluation_loss,
             lambda: self._check_pay(pool_id, pay_rule),
         )
@@ -68,9 +77,8 @@ class _TotalsChecker(AnswerChecker):
         order = self._draws.iterate_loss_voters(vote_index)
         return int(self._decode_vote(answers, order, input_digest, (1, 1))[0, 0])
 
-    def _check_step_losses(self) -> None:
+    def _check_step_losses(self, part_count: int) -> None:
         evidence, steps = self._evidence, step_search.list_steps(self._opening)
-        part_count = step_search.compute_step_part_count(self._spec, self._opening)
         count = len(steps) * part_count if any(item.weight for item in self._body.updates) else 0
         require_evidence(
             len(evidence.steps) == count, f"{len(evidence.steps)} step votes, expected {count}"

@@ -14,7 +14,7 @@ from hearthline.protocol.committees.costs import (
 from hearthline.protocol.committees.messages import Report, SumClaim, are_rows_valid
 from hearthline.protocol.committees.records import Evidence, SampleEvidence
 from hearthline.protocol.committees.sample_rules import find_agreeing_rows
-from hearthline.protocol.committees.step_search import compute_step_part_count
+from hearthline.protocol.committees.step_search import list_steps
 from hearthline.protocol.crypto import PublicKey, Signed
 from hearthline.protocol.genesis import ModelSpec
 from hearthline.protocol.records import RoundOpening
@@ -43,7 +43,8 @@ def iterate_paid_answers(
     A sum takes none. The number of sums follows from timing, so no record could justify their pay.
     """
     measure_tokens, row_tokens = rules.tokens_per_update, rules.row_tokens_per_update
-    step_tokens = spec.batch_token_count // compute_step_part_count(spec, opening)
+    part_count = max(1, len(evidence.steps) // len(list_steps(opening)))
+    step_tokens = spec.batch_token_count // part_count
     groups: list[tuple[Iterable[SignedAnswer], int]] = [(evidence.sums, 0)]
     groups += [(claims, count_gradient_tokens(spec)) for claims in evidence.gradients]
     for leaf in evidence.leaves:

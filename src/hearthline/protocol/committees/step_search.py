@@ -2,6 +2,8 @@
 
 import functools
 
+from msgspec.structs import replace
+
 from hearthline.protocol.committees.context import AttemptContext
 from hearthline.protocol.committees.registry import Penalty
 from hearthline.protocol.committees.tasks import EvaluationTask, StepTask
@@ -17,6 +19,7 @@ from hearthline.protocol.scoring.rules import compute_loss_tolerance
 
 MAX_STEP_PART_COUNT = 4  # smaller parts have larger rounding errors
 EVALUATION_VOTE_INDEX = -1
+_MIN_PART_TOKENS_PER_RANK = 32  # each task merges the adapter, at a token per rank and executor
 
 
 def open_evaluation_vote(context: AttemptContext) -> Vote:
@@ -42,10 +45,27 @@ def list_steps(opening: RoundOpening) -> list[int]:
     return sorted({0, *opening.procedure.step_candidates})
 
 
-def compute_step_part_count(spec: ModelSpec, opening: RoundOpening) -> int:
+def count_disjoint_parts(spec: ModelSpec, opening: RoundOpening) -> int:
     """Return the most equal parts of the step batch for which no validator is in two votes."""
     candidate_count = max(1, len(opening.procedure.step_candidates))
     limit = len(opening.validators) // (candidate_count * opening.parameters.jury_size)
+    return _count_equal_parts(spec, limit)
+
+
+def compute_step_part_count(spec: ModelSpec, opening: RoundOpening) -> int:
+    """Return the parts of the step batch.
+
+    A validator with several small tasks runs them in the order of its seats. The first seats of
+    each vote then decide it, and the last ones are computed only if too many answers are missing.
+    """
+    count = count_disjoint_parts(spec, opening)
+    if len(opening.validators) <= opening.parameters.jury_size:
+        return count
+    limit = spec.batch_token_count // (_MIN_PART_TOKENS_PER_RANK * spec.rank)
+    return max(count, _count_equal_parts(spec, limit))
+
+
+def _count_equal_parts(spec: ModelSpec, limit: int) -> int:
     counts = range(2, min(limit, MAX_STEP_PART_COUNT) + 1)
     return max((count for count in counts if spec.batch_sequence_count % count == 0), default=1)
 
@@ -57,6 +77,16 @@ def compute_step_losses(steps: list[int], part_losses: list[int]) -> tuple[tuple
         (step, sum(part_losses[index * count : (index + 1) * count]) // count)
         for index, step in enumerate(steps)
     )
+
+
+class _StepVote(Vote):
+    """Tells each assignee the index of its seat."""
+
+    def publish_assignment(self, validator: int) -> None:
+        task = self.vote_spec.build_task(self.task_id)
+        assert isinstance(task, StepTask)
+        seat_index = list(self.assigned_ms).index(validator)
+        self.registry.publish_event([validator], replace(task, seat_index=seat_index))
 
 
 class StepSearch:
@@ -121,4 +151,4 @@ class StepSearch:
                 penalty=Penalty.NONE,
             )
             order = context.draws.iterate_loss_voters(len(self.votes))
-            self.votes.append(open_majority_vote(registry, order, vote_spec))
+            self.votes.append(open_majority_vote(registry, order, vote_spec, _StepVote))

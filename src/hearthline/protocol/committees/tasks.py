@@ -126,6 +126,7 @@ class StepTask(_Event, frozen=True):
     step: int
     part_index: int  # among `part_count` equal runs of the step batch's sequences
     part_count: int
+    seat_index: int = 0  # in the vote; of several step tasks, the lowest should run first
 
 
 class EvaluationTask(_Event, frozen=True):

@@ -262,9 +262,11 @@ class Vote(OpenTask):
             self.result.penalize_if_deviating(self.registry, validator, row)
 
 
-def open_majority_vote(registry: TaskRegistry, order: Iterator[int], vote_spec: VoteSpec) -> Vote:
+def open_majority_vote(
+    registry: TaskRegistry, order: Iterator[int], vote_spec: VoteSpec, vote_class: type[Vote] = Vote
+) -> Vote:
     """Open a vote among `jury_size` validators."""
-    vote = Vote(registry, order, vote_spec)
+    vote = vote_class(registry, order, vote_spec)
     while len(vote.assigned_ms) < registry.parameters.jury_size:
         if vote.draw_count == len(registry.keys):
             break
