@@ -3,6 +3,8 @@
 import asyncio
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from hearthline.storage import timing
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
@@ -32,6 +34,22 @@ async def test_only_prefetches_yield_and_only_to_an_awaited_build():
         assert await is_pending(prefetch)
         context.is_build_awaited = False
         assert await asyncio.wait_for(prefetch, 60) == [b"mean"]
+
+
+@pytest.mark.parametrize("is_final", [False, True])
+async def test_newer_copies_overtake_a_mean_only_until_finality(is_final):
+    context = Mock(is_build_awaited=False, status=Mock(mean=None if is_final else "mean"))
+    queue = TransferQueue(context, Mock(reveal_size=0, needs_whole_link=lambda: False))
+    kinds = []
+
+    async def wait_for_slot(kind, start_s):
+        await queue._wait_for_slot(kind, start_s, start_s, None)
+        kinds.append(kind)
+
+    await asyncio.gather(
+        wait_for_slot(TransferKind.COPY, 2), wait_for_slot(TransferKind.PREFETCH, 0)
+    )
+    assert kinds[0] is (TransferKind.PREFETCH if is_final else TransferKind.COPY)
 
 
 async def test_node_awaits_its_own_build_of_a_candidate_but_no_later_one(monkeypatch):

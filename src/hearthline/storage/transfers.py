@@ -75,7 +75,7 @@ class PacedResponse:
 class _Slot(NamedTuple):
     """A transfer's request to move its next chunk. The least is granted first."""
 
-    due_s: float
+    start_s: float
     number: int
     grant: asyncio.Future[None]
     response: PacedResponse | None
@@ -142,7 +142,7 @@ class TransferQueue:
             await asyncio.sleep(timing.TRANSFER_POLL_S)
         self._responses.pop(number, None)
         grant = asyncio.get_running_loop().create_future()
-        heapq.heappush(self._slots[kind], _Slot(start_s + kind.value, number, grant, response))
+        heapq.heappush(self._slots[kind], _Slot(start_s, number, grant, response))
         self._schedule_grants()
         await grant
 
@@ -181,15 +181,20 @@ class TransferQueue:
 
     def _grant_slot(self) -> bool:
         """Grant the first slot that no limit holds back; return False if there is none."""
-        queues = [slots for kind, slots in self._slots.items() if slots and self._may_start(kind)]
-        if not queues:
+        kinds = [kind for kind, slots in self._slots.items() if slots and self._may_start(kind)]
+        if not kinds:
             return False
-        slot = heapq.heappop(min(queues, key=lambda slots: slots[0]))
+        slot = heapq.heappop(self._slots[min(kinds, key=self._compute_due_s)])
         if not slot.grant.cancelled():
             slot.grant.set_result(None)
             if slot.response is not None:
                 slot.response.has_buffer = self._acquire_buffer(slot.number, slot.response)
         return True
+
+    def _compute_due_s(self, kind: TransferKind) -> float:
+        """After finality, a mean is a read: repairs could otherwise outlast each of its polls."""
+        is_read = kind is TransferKind.PREFETCH and not self._context.status.mean
+        return self._slots[kind][0].start_s + (TransferKind.READ if is_read else kind).value
 
     def _may_start(self, kind: TransferKind) -> bool:
         is_busy = time.monotonic() < self._link_free_s or self._context.is_build_awaited
