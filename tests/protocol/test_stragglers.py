@@ -6,11 +6,12 @@ import pytest
 
 from devtools.simulation import world
 from devtools.simulation.timing import Timing
-from hearthline.protocol.committees.entries import SumEntry
+from hearthline.protocol.committees.entries import CloseWave, SumEntry
 from hearthline.protocol.committees.grace import Progress
 from hearthline.protocol.records import Phase
 from tests.support.committees import finish_round, predict_draws, run_until
 from tests.support.simulation import (
+    MANY_SUMS,
     VettedPool,
     build_parameters,
     create_vetted_pool,
@@ -48,6 +49,19 @@ def test_a_wave_closes_whenever_the_draining_nodes_have_fallen_to_a_fifth():
             draining_counts.append(len(nodes))
     assert draining_counts == [10, 2, 0]
     assert finish_round(pool).header.reveal_count == len(WORKERS) - 1
+
+
+@pytest.mark.parametrize(("unrevealed_count", "is_closed"), [(1, True), (200, False)])
+def test_nearly_complete_wave_with_range_sums_closes_at_the_deadline(unrevealed_count, is_closed):
+    parameters, timing = build_parameters(**MANY_SUMS), Timing(straggler_ms=500)
+    pool = VettedPool(20, parameters, timing=timing, storage_node_count=50)
+    pool.is_entry_lost = lambda entry: isinstance(entry, CloseWave)
+    pool.start_round(WORKERS, unrevealed=WORKERS[:unrevealed_count])
+    machine, deadline_ms = pool.machine, pool.machine.get_status().reveal_deadline_ms
+    run_until(pool, lambda: machine.time_ms > deadline_ms)
+    assert len(machine.pool.storage_health.get_undrained_nodes(deadline_ms)) > 10
+    assert bool(machine.committees.merge.levels[1]) == is_closed
+    assert finish_round(pool).header.reveal_count == len(WORKERS) - unrevealed_count
 
 
 def test_instant_reports_leave_a_small_wave_the_whole_duration_of_its_reference():

@@ -140,6 +140,11 @@ class RangeMerge:
         """The finished range sums of the waves that closed before the deadline."""
         return sum(len(cohort.latencies_ms) for cohort in self._early_cohorts)
 
+    @property
+    def needs_range_sums(self) -> bool:
+        """Whether the open wave has more bundles than storage adds."""
+        return len(self._wave.bundles) > self._joined_vector_count
+
     def add_update(self, update: RevealedUpdate) -> None:
         """Put `update` into a bundle of the open wave, and withdraw the mean that lacks it."""
         bundle = self._pending_bundles[update.update_index] = self._choose_bundle()
@@ -159,13 +164,13 @@ class RangeMerge:
 
     def close_wave(self, *, is_after_deadline: bool) -> None:
         """Assign the range sums of the open wave."""
+        ranges = self._ranges if self.needs_range_sums else []
         bundles, self._wave = self._wave.bundles, _Wave()
         self._is_after_deadline = is_after_deadline
         if is_after_deadline and len(bundles) <= REDUNDANT_BUNDLE_COUNT:
             for bundle in bundles:
                 bundle.task.extend_draws(self._assigner.standby_count + 1)
         count = self._assigner.range_assignee_count // (1 if is_after_deadline else 2)
-        ranges = self._ranges if len(bundles) > self._joined_vector_count else []
         group_count = min(self._max_group_count, -(-len(bundles) // MIN_GROUP_SIZE))
         cohort = Cohort()
         self._early_cohorts += [] if is_after_deadline else [cohort]

@@ -364,14 +364,15 @@ class Round:
     def _advance_drain(self) -> None:
         """Close ever smaller waves as the storage nodes that still send heartbeats drain."""
         deadline_ms, storage = self.windows.deadlines.reveal_deadline_ms, self._pool.storage_health
-        is_overdue = self._pool.time_ms > deadline_ms + self.opening.parameters.task_timeout_ms
+        is_due = self._pool.time_ms > deadline_ms + self.opening.parameters.task_timeout_ms
+        is_due |= self._is_large_wave_nearly_complete()
         # Scoring discloses nothing, so it does not wait for a slow confirmation.
-        may_score = is_overdue or self.windows.is_reveal_deadline_final
+        may_score = is_due or self.windows.is_reveal_deadline_final
         if self._pool.time_ms <= deadline_ms or not may_score:
             return
         draining = set(self.windows.list_draining_nodes()) - self._list_silent_nodes()
         if self.committees.reveal_stage is RevealStage.OPEN:
-            if len(draining) > len(storage.nodes) // STRAGGLER_DIVISOR and not is_overdue:
+            if len(draining) > len(storage.nodes) // STRAGGLER_DIVISOR and not is_due:
                 return
             self._draining_count = len(draining)
         elif 0 < len(draining) <= self._draining_count // STRAGGLER_DIVISOR:
@@ -380,6 +381,18 @@ class Round:
         self.committees.reveal_stage = RevealStage.DRAINING  # the mean and step wait for the seal
         if not draining:
             self.committees.close_wave()
+
+    def _is_large_wave_nearly_complete(self) -> bool:
+        """Return whether the open wave needs range sums, and can grow by at most a half.
+
+        The later reveals may then need one step less, so this wave must not wait for them.
+        """
+        attempt, submissions = self.committees.attempt, self.submissions
+        if attempt is None or self.committees.reveal_stage is not RevealStage.OPEN:
+            return False
+        missing_count = len(submissions.commits) - len(submissions.reveals)
+        is_nearly_complete = 2 * missing_count < attempt.waves.open_update_count
+        return is_nearly_complete and attempt.merge.needs_range_sums
 
     def _open_audits(self, seed: Seed) -> None:
         vesting, proven_keys = self._pool.vesting, self._pool.established.list_proven_keys()
