@@ -8,15 +8,7 @@ Testers who did not write the code noted these during the work on version 6. Non
 - 72 uploads of 1.1 MB on three links of 1 MB/s need 80 s with copies. They took 156 s with the rate declared. With the default rate, 45 had no receipt after 200 s.
 - After a storage host was cut off for 4 s in a merge, 13 of 24 vetted workers reserved late in the next round.
 - 240 and 300 honest updates of 5.9 MB took validators to 2.5 and 2.7 GiB. `validator/sums.py` and `validator/buffers.py` have separate budgets of 1.5 GiB.
-- Rounds with only audits used up `total_budget`, and validators then got 24 units for 48 audits.
-- `worker.earnings.is_vetted` is false for one round after the account says true.
 - A marginal uplink is measured again after every reservation. A worker with a slow downlink skips every round, and nothing names the cause.
-
-## From reading: pay
-
-- A pool of 0.5.0 whose `total_budget` is below its claims pays beyond it after the upgrade.
-- `coordinator/restore.py` leaves `progress.claimed_amount` stale for one round.
-- `verify` trusts positive `prepaid_amounts`.
 
 ## From reading: deadlines and stalls
 

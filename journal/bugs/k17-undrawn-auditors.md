@@ -33,6 +33,13 @@ A limit on each validator's replays per round would not help, since colluders ca
 can tell an ally which of its updates will be audited, which leaves no trace in any record. 
 `test_operator_cannot_choose_the_offset_of_an_audit` is expected to fail, since an offset from the committed seed would remove the first choice.
 
+That was tried later in the state machine, with random offsets and idle rounds. It is not kept: the operator knows each round's seed in advance, so an ally can try keys until its shard draws colluders.
+
+| Finished audits per round | Least-drawn offset | One fixed offset | The least drawn of 4 | Of 8 |
+|---|---|---|---|---|
+| 30 validators | 20 | 13-17 | 14-18 | 16-19 |
+| 100 validators | 64 | 46-50 | 50-58 | 56-60 |
+
 **Cost.** Up to 11% fewer audits per round in the table. An unfinished audit keeps its round's validator keys in the
 checkpoint. One that is unfinished at the upgrade starts again, and its earlier replays are not paid.
 

@@ -20,3 +20,10 @@
 | `three-silent-nodes-delay-reveal` | A worker tries three silent storage nodes of one site in a row at the commit deadline. An upload that needs its whole window is late. | `client/home_transport.py` [waits for each timeout in turn](two-silent-homes-delay-reveal.md). | `client`: a poll and three timeouts take 10 s, against a margin of 5 s. |
 | `small-pool-keeps-low-quorum` | A pool begins with under six validators. Further ones are refused until the operator raises `quorum_size`. | `operations/init.py` stores a majority of the first validators, and `protocol/committees/sizes.py` raises a quorum only with its committee. | `protocol`: a pool that grows from two to seven keeps a quorum of two. |
 
+
+## Why four of the rules stay
+
+- `one-key-sustains-fallback`: The share of false weight is [bounded by the fallback's length](../certification.md), so a shorter one admits more poison. Only a price for vetted keys would help.
+- `screening-skips-small-segments`: On slices of a small segment, [9 of 204 honest updates failed, and 16 of 24 buried poisons passed instead of 2](small-segments-zero-honest-updates.md). Under replayed training, certification and audits do not depend on the slice.
+- `flood-expires-newcomer-claims`: [Lowering the claims](../flood-limit.md) instead would keep their audits, but free the same money. Keeping that money stops training until a free flood is audited.
+- `small-pool-keeps-low-quorum`: A quorum that rises when stake is drawn stalls a pool whose newcomers do not run yet, and would override a quorum that the operator has lowered for absent validators.

@@ -18,5 +18,7 @@
   In one round of a real pool, the original's excess was 0.339 nats and the copy's 0.008, where 0.122 suffices.
 - **Its cost:** If a duplicate was already summed, the round waits for one more wave of sums. Other rounds pay one pass over their updates.
 - **What remains:** A copy with one changed value is not equal. Only the shard test refuses it.
+  Two remedies were rejected by calculation. Honest updates can be within 30% of each other, so 16 sketch values can call only those within 5% copies; a copier then adds 6% of noise, and keeps its gain.
+  And if other keys' updates set the limit, a majority that overfits its shards could zero every honest update.
 - **Test:** `tests/system/test_equal_updates.py`, `tests/protocol/test_reference_limits.py` and `tests/protocol/test_equal_update_attacks.py`.
   `test_changed_copy_is_not_paid_without_a_reference_update` is an expected failure.

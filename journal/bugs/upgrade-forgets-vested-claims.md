@@ -1,11 +1,8 @@
-# An upgraded period does not know what has vested
+# An upgraded period did not know what had vested
 
-**Open.** Found by the author of the fix for [refund-from-undiluted-round](refund-from-undiluted-round.md), by reading. A unit test shows it; no pool was run.
-
-Version 5's diluted periods do not record which awards have vested, so `compat/v5/ledger.py` upgrades each claim with a `vested_amount` of 0.
-If such a key later fails an audit of an undiluted round, its forfeit counts for the old period. It is then refunded to that period's other keys,
-instead of returning to the budget. The excess is at most the key's awards in the period, and no honest key loses pay.
-
-No fix was tried. The key's pending balance bounds its unvested awards, but `verify` upgrades its own ledger from the records, and must reach the same figure.
-
-Test: `tests/compat/test_open_upgrade_bugs.py`.
+- **Found by:** the author of the fix for [refund-from-undiluted-round](refund-from-undiluted-round.md), by reading. A unit test showed it; no pool was run.
+- **How it showed:** A key's diluted pay vested under version 5, and after the upgrade it failed an audit of an undiluted round. Its forfeit was refunded to the old period's other keys, instead of returning to the budget.
+- **Cause:** Version 5's diluted periods do not record which awards have vested, so each claim was upgraded with a `vested_amount` of 0. Its periods of claims do record it, and the upgrade dropped that.
+- **Fix:** The latter keep their figure. In the former, all has vested except what the key's separate accounts of those rounds and its shared account still hold. `verify` knows both amounts from the records.
+- **What remains:** A shared account mixes rounds, so its pay counts for the latest periods, even if an undiluted round awarded it.
+- **Test:** `tests/compat/test_v5_pay.py`.

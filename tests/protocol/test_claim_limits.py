@@ -113,7 +113,8 @@ def test_random_attack_on_claims_breaks_no_promise(seed):
 
 def spend_budget(sybil_work, sybil_count, **overrides):
     """Return the numbers of the rounds that train, and the pay of KEYS and of the validators."""
-    options = {"round_reward": ROUND_REWARD, "total_budget": 4 * ROUND_REWARD} | overrides
+    budget = 9 * ROUND_REWARD // 2  # four rounds, and their audits
+    options = {"round_reward": ROUND_REWARD, "total_budget": budget} | overrides
     study = run_rounds([], full_reward_worker_count=31, replays_per_validator=8, **options)
     state, numbers = study.pool.machine.pool, []
     study.pool.vet_workers(KEYS)

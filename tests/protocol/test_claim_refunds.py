@@ -120,7 +120,7 @@ def test_refund_that_a_lost_round_has_paid_is_not_paid_again():
     machine, claim = study.pool.machine, sum_earned(study.records)[KEYS[0]]
     paid_amounts = {KEYS[0]: expected[0], KEYS[1]: claim, KEYS[2]: claim + 1000}
     study.pool.propose_entry(entries.SkipRounds(machine.pool.next_round_number + 2))
-    machine.pool.vesting.add_lost_payments(paid_amounts)
+    machine.pool.add_lost_payments(paid_amounts)
     amounts = finish_audits(study)
     totals = [x + paid_amounts.get(key, 0) for key, x in zip(KEYS, amounts, strict=True)]
     assert all(0 <= x - total <= 1 for x, total in zip(expected, totals, strict=True))  # rounding
@@ -182,6 +182,7 @@ def raise_refunds(transfers):
         (None, "refund_inputs.waived_claims", lambda _: ((KEYS[0], 1, 1),), "no waived claim"),
         (None, "refund_inputs.prepaid_amounts", lambda _: {KEYS[0]: -1}, "negative"),
         (None, "refund_inputs.withheld_amounts", lambda _: {SYBILS[0]: 1}, "withheld_amounts"),
+        (None, "refund_inputs.prepaid_amounts", lambda _: {KEYS[0]: 1}, "no restore"),
         (None, "opening.max_suspect_percent", lambda _: 99, "max_suspect_percent"),
         ("expired_keys", "refund_inputs.claim_period_indexes", lambda _: (7,), "repriced periods"),
         ("expired_keys", "refund_inputs.expired_amounts", lambda x: (*x[1:], 1), "can expire"),

@@ -201,7 +201,8 @@ def test_claim_that_a_lost_round_has_paid_is_not_released_again():
     claims, machine = sum_earned(study.records), study.pool.machine
     paid_amounts = {KEYS[0]: claims[KEYS[0]], KEYS[1]: claims[KEYS[1]] // 3}
     study.pool.propose_entry(entries.SkipRounds(machine.pool.next_round_number + 2))
-    machine.pool.vesting.add_lost_payments(paid_amounts)
+    machine.pool.add_lost_payments(paid_amounts)
+    assert machine.pool.progress.claimed_amount == machine.get_status().deferred_amount
     while machine.pool.vesting.needs_audits:
         study.run_round({})
     assert all(study.vested_amounts[key] + paid_amounts.get(key, 0) == claims[key] for key in KEYS)

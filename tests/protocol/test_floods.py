@@ -131,7 +131,7 @@ def test_flood_takes_no_more_than_a_restore_has_left_of_a_claim():
     record = study.run_round(WORKS | dict.fromkeys(FLOOD_KEYS, DIVERGED_COPY))
     state, amount = study.pool.machine.pool, sum_earned([record])[FLOOD_KEYS[0]]
     study.pool.propose_entry(entries.SkipRounds(state.next_round_number + 2))
-    state.vesting.add_lost_payments(dict.fromkeys(FLOOD_KEYS[:50], amount - 10))
+    state.add_lost_payments(dict.fromkeys(FLOOD_KEYS[:50], amount - 10))
     run_until(study, lambda item: item.body.refund_inputs.withheld_amounts, 8)
     assert min(study.records[-1].body.refund_inputs.withheld_amounts.values()) == 9
     check_money(study)

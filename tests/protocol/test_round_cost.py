@@ -8,6 +8,7 @@ from devtools.simulation import world
 from hearthline.protocol import entries
 from hearthline.protocol.ledger import backlog
 from hearthline.protocol.ledger.refunds import MIN_SUSPECT_PERCENT
+from hearthline.protocol.scoring.rewards import compute_validator_rewards
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.protocol.test_deferred_pay import (
     DIVERGED_COPY,
@@ -77,7 +78,8 @@ def run_until_stopped(**overrides):
 
 
 def test_last_round_pays_the_full_rate_if_total_budget_covers_its_cost():
-    headers = run_until_stopped(total_budget=2 * ROUND_REWARD, validator_percent=95)
+    options = {"validator_percent": 95, "training": TRAINING, "replays_per_validator": 16}
+    headers = run_until_stopped(total_budget=2 * ROUND_REWARD, **options)
     spent_amount = sum(item.worker_reward + item.validator_reward for item in headers[:-1])
     assert spent_amount > ROUND_REWARD  # so the rest is less than a `round_reward`
     assert {header.worker_reward for header in headers} == {headers[0].worker_reward}
@@ -110,6 +112,22 @@ def test_total_budget_stops_a_pool_that_pays_only_validators():
     assert (
         len(run_until_stopped(total_budget=budget, validator_percent=100, training=TRAINING)) == 1
     )
+
+
+@pytest.mark.parametrize("round_count", [3, 5])
+def test_total_budget_keeps_the_validators_pay_for_the_last_audits(round_count):
+    options = {"round_reward": ROUND_REWARD, "total_budget": round_count * ROUND_REWARD}
+    study = run_rounds([], full_reward_worker_count=30, replays_per_validator=8, **options)
+    state = study.pool.machine.pool
+    study.pool.vet_workers(KEYS)
+    while not state.get_stop_reason() or state.vesting.needs_audits:
+        study.run_round({} if state.get_stop_reason() else dict.fromkeys(KEYS, HONEST_WORK))
+    assert study.records[-1].body.audits and not study.records[-1].body.updates
+    for body in (record.body for record in study.records):
+        pay_units = [item.pay_units for item in body.validators]
+        expected = compute_validator_rewards(body.opening, body.challenge.rules, pay_units)
+        assert [item.reward for item in body.validators] == expected
+    check_money(study)
 
 
 def test_lasting_flood_soon_holds_back_only_a_negligible_share():

@@ -61,6 +61,20 @@ async def test_statements_update_the_totals_once_and_without_a_request(coordinat
     coordinator.get_account.assert_not_called()
 
 
+@pytest.mark.parametrize(("sequence_count", "expected"), [(64, True), (63, False)])
+async def test_passed_audit_of_a_full_shard_vets_the_key_at_once(
+    coordinator, sequence_count, expected
+):
+    tracker = EarningsTracker(coordinator, ACCOUNT, STATUS)
+    procedure = SimpleNamespace(shard_sequence_count=64)
+    tracker.add_commit(SimpleNamespace(round_number=5, procedure=procedure), sequence_count)
+    passed = Transfer(KEY, 7, 0, TransferReason.AUDIT_PASSED, 5)
+    await tracker.follow_statement(
+        5, WorkerStatement(STATUS, result=build_result(reward=7), transfers=(passed,))
+    )
+    assert tracker.account.is_vetted == expected
+
+
 async def test_transfers_of_missed_rounds_are_logged(coordinator, caplog):
     transfer = Transfer(KEY, 20, 0, TransferReason.AUDIT_PASSED, 4)
     entries = [LedgerEntry(6, 0, 0, 0, 20, 0, (transfer,))]

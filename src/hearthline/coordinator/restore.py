@@ -146,7 +146,7 @@ def rebase_database(pool: PoolDirectory, path: Path, history: LostHistory) -> Po
                 lost_amounts.update(insert_lost_settlement(connection, settlement, refunds))
             state.progress.spent_amount += lost_amounts.total()
             if state.next_round_number > state.final_round_number + 1:
-                state.vesting.add_lost_payments(lost_amounts)
+                state.add_lost_payments(lost_amounts)
             for settlement in settlements:
                 if settlement.covers_lost_exports:
                     state.count_lost_payouts(settlement.last_round)

@@ -30,8 +30,16 @@ class RefundHistory:
     ledger: RefundLedger | frozen.RefundLedger | None = field(default_factory=frozen.RefundLedger)
     shortfalls: Counter[PublicKey] = field(default_factory=Counter)  # that no refund has covered
     refundable_amount: int = 0
+    has_prepaid_amounts: bool = False
 
-    def check_opening(self, opening: RoundOpening, *, follows_restore: bool) -> Iterator[str]:
+    def check_opening(
+        self,
+        opening: RoundOpening,
+        pending_amounts: Mapping[PublicKey, int],
+        tranches: Mapping[PublicKey, TrancheBounds],
+        *,
+        follows_restore: bool,
+    ) -> Iterator[str]:
         """Continue under the version of `opening`, and check its `max_suspect_percent`."""
         if isinstance(ledger := self.ledger, frozen.RefundLedger):
             if follows_restore:
@@ -39,7 +47,8 @@ class RefundHistory:
             if opening.protocol_version == v5.VERSION:
                 return
             self.refundable_amount += ledger.sum_claim_refunds()
-            ledger = self.ledger = upgrade_refunds(ledger)
+            separate_amounts = {key: item.separate_amounts for key, item in tranches.items()}
+            ledger = self.ledger = upgrade_refunds(ledger, pending_amounts, separate_amounts)
         if ledger is not None:
             if follows_restore:
                 ledger.add_lost_payments({})
@@ -68,6 +77,12 @@ class RefundHistory:
         number, inputs, ledger = body.opening.round_number, body.refund_inputs, self.ledger
         if any(amount < 0 for amount in inputs.prepaid_amounts.values()):
             yield "prepaid_amounts has a negative amount"
+        is_restored = not isinstance(ledger, RefundLedger) or any(
+            x.is_restored for x in ledger.periods
+        )
+        if inputs.prepaid_amounts and not is_restored:
+            yield "prepaid_amounts is not empty, although no restore has kept a period"
+        self.has_prepaid_amounts |= any(inputs.prepaid_amounts.values())
         if ledger is not None and inputs.prepaid_amounts:
             ledger.prepaid_amounts = dict(inputs.prepaid_amounts)
         if isinstance(ledger, frozen.RefundLedger):

@@ -152,6 +152,9 @@ class PendingAmounts:
         """Return what the records so far leave unchecked."""
         checks = {
             "the budget that lost rounds have spent": self._has_lost_rounds,
+            "that settlements of lost rounds paid the prepaid_amounts, which lower refunds": (
+                self._refunds.has_prepaid_amounts
+            ),
             "the exact refunds, since a round has not recorded their inputs": (
                 self._refunds.ledger is None
             ),
@@ -166,7 +169,11 @@ class PendingAmounts:
         header, body, number = record.header, record.body, record.header.round_number
         follows_restore, self._last_round = number > self._last_round + 1, number
         self._has_lost_rounds |= follows_restore
-        problems = list(self._refunds.check_opening(body.opening, follows_restore=follows_restore))
+        problems = list(
+            self._refunds.check_opening(
+                body.opening, self.amounts, self._tranches, follows_restore=follows_restore
+            )
+        )
         self._claims.start_round(follows_restore=follows_restore)
         problems += self._check_targets(body)
         separate_passes = {item for item in body.transfers if self._is_separate_pass(item, number)}

@@ -35,6 +35,7 @@ from hearthline.operations.replay_defaults import (
     list_replay_warnings,
 )
 from hearthline.pool.config_editing import (
+    list_assigned_names,
     locate_parameter,
     override_parameters,
     upgrade_config,
@@ -97,7 +98,11 @@ async def upgrade_pool(
     if status.protocol_version == 1:
         notes = await _upgrade_version_1(connection, pool, status, assignments, report_line)
     else:
-        await _upgrade_later_version(connection, pool, previous, status)
+        # The upgrade is refused while `total_budget` is below what the pool owes.
+        budgets = [item for item in assignments if "total_budget" in list_assigned_names([item])]
+        if budgets:
+            await apply_assignments(connection, pool, budgets)
+        await _upgrade_later_version(connection, pool, await coordinator.get_parameters(), status)
         await apply_assignments(connection, pool, assignments)
     await archive_directory(connection, pool)  # no coordinator has the records of added data
     names = remove_dropped_settings(read_table(pool.config_path).get("parameters", {}))

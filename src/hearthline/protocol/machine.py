@@ -40,6 +40,7 @@ from hearthline.protocol.rounds.finality import finalize_round
 from hearthline.protocol.rounds.finality_cache import FinalityCache
 from hearthline.protocol.rounds.round import Round
 from hearthline.protocol.status import build_status, build_status_key
+from hearthline.protocol.version import PROTOCOL_VERSION
 
 FAST_TICK_MS = 50
 FAST_TICK_DURATION_MS = 60_000  # a round that is delayed for longer stops filling the log
@@ -407,9 +408,16 @@ class StateMachine:
                     return Refusal(ErrorCode.UNAVAILABLE, "payout_address_pattern has just changed")
             case entries.SetParameters(is_initial=False) | entries.StartJob() if (
                 refusal := self.pool.progress.check_total_budget(
-                    self.pool.parameters,
-                    entry.parameters,
+                    self.pool.parameters.total_budget,
+                    entry.parameters.total_budget,
                     round_.opening.reward_budget if round_ else 0,
+                )
+            ):
+                return refusal
+            # Earlier versions cut releases and refunds to `total_budget`. This one pays them whole.
+            case entries.SetProtocolVersion() if self.pool.protocol_version < PROTOCOL_VERSION and (
+                refusal := self.pool.progress.check_total_budget(
+                    0, self.pool.parameters.total_budget, 0
                 )
             ):
                 return refusal

@@ -1,6 +1,6 @@
 """The state that outlasts a round."""
 
-from collections.abc import Iterable
+from collections.abc import Iterable, Mapping
 from typing import Literal
 
 import msgspec
@@ -259,6 +259,12 @@ class PoolState(msgspec.Struct, kw_only=True):
         amount = stake.amount * percent // 100
         self.stakes[key] = replace(stake, amount=stake.amount - amount, is_ejected=True)
         return amount
+
+    def add_lost_payments(self, amounts: Mapping[PublicKey, int]) -> None:
+        """Count `amounts`, which settlements paid for lost rounds, toward claims and refunds."""
+        deferred_amount = self.vesting.deferred_amount
+        self.vesting.add_lost_payments(amounts)
+        self.progress.claimed_amount -= deferred_amount - self.vesting.deferred_amount
 
     def count_lost_payouts(self, paid_round: int) -> None:
         """Spend the most that exports up to `paid_round` can have paid, if a restore lost it."""

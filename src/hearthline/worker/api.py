@@ -204,6 +204,7 @@ class Worker:
         self._directory.save_pending(pending)
         self._job.uplink.record_update_size(len(data))
         self._job.budget.finish_file(start_s)
+        self._earnings.add_commit(opening, proof)
         return await self._deliver_submission(pending)
 
     async def resume_submission(self) -> RoundOutcome | None:

@@ -1,7 +1,7 @@
 """Follows a key's pay, from deferred to vested or forfeited, and logs each change's reason."""
 
 import logging
-from collections.abc import Iterable
+from collections.abc import Iterable, Set
 
 from msgspec.structs import replace
 
@@ -10,7 +10,7 @@ from hearthline.client.coordinator import CoordinatorClient
 from hearthline.protocol.amounts import format_amount
 from hearthline.protocol.ledger.accounts import Account
 from hearthline.protocol.ledger.transfers import Transfer, TransferReason
-from hearthline.protocol.records import Status, WorkerStatement
+from hearthline.protocol.records import RoundOpening, Status, WorkerStatement
 
 _DEFERRED_REFRESH_ROUND_COUNT = 25  # no statement shows that a claim has expired
 _CAUSES = {
@@ -63,8 +63,10 @@ def _log_transfers(round_number: int, transfers: Iterable[Transfer], unit: str) 
         )
 
 
-def _add_statement(account: Account, round_number: int, statement: WorkerStatement) -> Account:
-    """Return `account` after `statement`. A key shows as vetted from its next result on."""
+def _add_statement(
+    account: Account, round_number: int, statement: WorkerStatement, vetting_rounds: Set[int]
+) -> Account:
+    """Return `account` after `statement`. A passed audit of `vetting_rounds` vets the key."""
     result, transfers = statement.result, statement.transfers
     released = sum(transfer.released for transfer in transfers)
     reward = (result.reward if result else 0) + released + sum(item.refunded for item in transfers)
@@ -73,6 +75,8 @@ def _add_statement(account: Account, round_number: int, statement: WorkerStateme
     has_failed = any(transfer.reason is TransferReason.AUDIT_FAILED for transfer in transfers)
     deferred = account.deferred + (result.deferred_reward if result else 0) - released
     is_vetted = account.is_vetted or (result is not None and result.standing.is_vetted)
+    passes = (item for item in transfers if item.reason is TransferReason.AUDIT_PASSED)
+    is_vetted |= any(item.audited_round in vetting_rounds for item in passes)
     return replace(
         account,
         last_round=round_number,
@@ -93,6 +97,14 @@ class EarningsTracker:
         self._coordinator = coordinator
         self._lost_rounds = status.lost_rounds
         self._fetched_round = account.last_round
+        self._vetting_rounds: set[int] = set()  # in which the unvetted key committed a full shard
+
+    def add_commit(self, opening: RoundOpening, sequence_count: int) -> None:
+        """Note whether the audit of the key's update in the round of `opening` would vet it."""
+        if self.account.is_vetted:
+            self._vetting_rounds.clear()
+        elif sequence_count >= opening.procedure.shard_sequence_count:
+            self._vetting_rounds.add(opening.round_number)
 
     async def follow_status(self, status: Status) -> None:
         """Read the account again if `status` shows a new restore."""
@@ -128,7 +140,7 @@ class EarningsTracker:
             await self._fetch_account()
         elif round_number == account.last_round + 1:
             _log_transfers(round_number, statement.transfers, account.reward_unit)
-            self.account = _add_statement(account, round_number, statement)
+            self.account = _add_statement(account, round_number, statement, self._vetting_rounds)
 
     async def _fetch_account(self) -> None:
         last_round = self.account.last_round

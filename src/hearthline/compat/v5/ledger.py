@@ -1,8 +1,10 @@
 """Version 5's stored ledger, and its conversion. No amount changes."""
 
-from collections.abc import Iterable
+from collections import Counter, defaultdict
+from collections.abc import Iterable, Mapping
 
 import msgspec
+from msgspec.structs import replace
 
 from hearthline.compat.v5 import refunds as frozen
 from hearthline.compat.v5.claim_periods import ClaimPeriod, Share, Tier
@@ -68,12 +70,26 @@ def upgrade_ledger(ledger: VestingLedger) -> vesting.VestingLedger:
     fields = msgspec.structs.asdict(ledger)
     for name in ("accounts", "claims"):
         fields[name] = {key: _upgrade_account(item) for key, item in fields[name].items()}
-    fields["refunds"] = upgrade_refunds(ledger.refunds)
+    pending_amounts: Counter[PublicKey] = Counter()
+    separate_amounts: defaultdict[PublicKey, dict[int, int]] = defaultdict(dict)
+    for account_id, account in fields["accounts"].items():
+        key, _, round_number = account_id.partition("/")
+        pending_amounts[key] += account.amount
+        if round_number:
+            separate_amounts[key][int(round_number)] = account.amount
+    fields["refunds"] = upgrade_refunds(ledger.refunds, pending_amounts, separate_amounts)
     return vesting.VestingLedger(**fields)
 
 
-def upgrade_refunds(ledger: frozen.RefundLedger) -> RefundLedger:
-    """Return the live form of `ledger`. What repricing would add now counts as forfeits."""
+def upgrade_refunds(
+    ledger: frozen.RefundLedger,
+    pending_amounts: Mapping[PublicKey, int],
+    separate_amounts: Mapping[PublicKey, Mapping[int, int]],
+) -> RefundLedger:
+    """Return the live form of `ledger`. What repricing would add now counts as forfeits.
+
+    `separate_amounts` has, by round, the parts of `pending_amounts` that await their own audits.
+    """
     periods = [
         DilutedPeriod(
             period.award_count,
@@ -86,9 +102,27 @@ def upgrade_refunds(ledger: frozen.RefundLedger) -> RefundLedger:
         )
         for period in ledger.periods
     ]
+    _add_vested_amounts(periods, pending_amounts, separate_amounts)
     periods += map(_upgrade_claim_period, ledger.claim_periods)
     prepaid_amounts = {key: amount for key, amount in ledger.prepaid_amounts.items() if amount}
     return RefundLedger(periods, prepaid_amounts, ledger.restored_refunds)
+
+
+def _add_vested_amounts(
+    periods: list[DilutedPeriod],
+    pending_amounts: Mapping[PublicKey, int],
+    separate_amounts: Mapping[PublicKey, Mapping[int, int]],
+) -> None:
+    """Count as vested what no pending pay can be of. A shared account has the latest awards."""
+    used_amounts: Counter[PublicKey] = Counter()  # of the shared accounts
+    for period in reversed(periods):
+        for key, claim in period.claims.items():
+            amounts = separate_amounts.get(key, {})
+            amount = sum(item for number, item in amounts.items() if number <= period.last_round)
+            amount = max(0, claim.amount - amount)
+            shared_amount = pending_amounts.get(key, 0) - sum(amounts.values()) - used_amounts[key]
+            used_amounts[key] += (part := min(amount, shared_amount))
+            period.claims[key] = replace(claim, vested_amount=amount - part)
 
 
 def _upgrade_claim_period(period: ClaimPeriod) -> DilutedPeriod:
@@ -119,7 +153,8 @@ def _upgrade_claims(
     claims: dict[PublicKey, RefundClaim] = {}
     for key, row in rows:
         sample = Sample.from_target(row.sample) if row.sample else _NO_SAMPLE
-        claim = RefundClaim(row.amount, row.shortfall, sample)
+        vested_amount = row.vested_amount if isinstance(row, Share) else 0
+        claim = RefundClaim(row.amount, row.shortfall, sample, vested_amount)
         claims[key] = claims[key].add_claim(claim, 0) if key in claims else claim
     return claims
 

@@ -4,7 +4,9 @@ from collections.abc import Set
 
 from msgspec.structs import replace
 
+from hearthline.protocol.committees.audits import count_replays
 from hearthline.protocol.committees.committees import CommitteeResults
+from hearthline.protocol.committees.costs import count_replay_tokens
 from hearthline.protocol.committees.records import ValidatorResult
 from hearthline.protocol.crypto import (
     Digest,
@@ -12,7 +14,7 @@ from hearthline.protocol.crypto import (
     derive_signing_key,
     sign_message,
 )
-from hearthline.protocol.ledger.backlog import describe_backlog
+from hearthline.protocol.ledger.backlog import count_first_audits, describe_backlog
 from hearthline.protocol.ledger.postings import Postings, RoundPay
 from hearthline.protocol.ledger.refunds import RefundInputs
 from hearthline.protocol.ledger.suspects import compute_max_credit, count_false_claims
@@ -95,6 +97,17 @@ def _compute_validator_rewards(
     return compute_validator_rewards(round_.opening, round_.challenge.rules, pay_units, max_amount)
 
 
+def _estimate_audit_pay(round_: Round, audit_count: int) -> int:
+    """Return what validators earn for `audit_count` passed audits, in rounds without updates."""
+    assert round_.challenge is not None
+    opening, size = round_.opening, round_.opening.parameters.first_audit_size
+    spec, round_audit_count = round_.committees.registry.spec, count_first_audits(opening)
+    pay_units = count_replay_tokens(spec, opening.procedure.shard_sequence_count)
+    pay_units *= round_audit_count * count_replays(size, len(opening.validators))
+    (round_amount,) = compute_validator_rewards(opening, round_.challenge.rules, [pay_units])
+    return round_amount * audit_count // round_audit_count
+
+
 def _settle_round(
     pool: PoolState,
     round_: Round,
@@ -113,6 +126,7 @@ def _settle_round(
     if workers.credible_amount is not None:
         full_rewards = _compute_validator_rewards(round_, results)
         progress.last_payout = workers.credible_amount + sum(full_rewards)
+        progress.last_award_count = max(0, len(pay.awards) - len(pay.replayed_keys))
     transfers = _settle_awards(pool, round_, results, workers, pay, prepared)
     vesting.false_claim_count = count_false_claims(
         vesting.false_claim_count, opening, transfers, pool.established.is_proven
@@ -252,6 +266,8 @@ def _advance_pool(
     accepted_keys = pool.established.add_round(body, header, renewal)
     pool.progress.reserved_amount = pool.vesting.refunds.reserved_amount
     pool.progress.claimed_amount = pool.vesting.deferred_amount
+    audit_count = len(pool.vesting.accounts) + pool.progress.last_award_count
+    pool.progress.audit_amount = _estimate_audit_pay(round_, audit_count)
     pool.ticket_bits = round_.submissions.admission.next_ticket_bits
     departed_count = pool.vesting.count_departed_accounts(accepted_keys)
     backlog_warning = describe_backlog(body.opening, departed_count)

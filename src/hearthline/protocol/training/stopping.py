@@ -18,6 +18,7 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
 
     spent_amount: int = 0  # all rewards that were not forfeited
     last_payout: int = 0  # of the last round with a `WorkerRewards.credible_amount`
+    last_award_count: int = 0  # of that round's updates, those that awaited a later audit
     trained_round_count: int = 0  # rounds that accepted an update
     loss: int | None = None  # the latest evaluation loss
     evaluated_digest: Digest | None = None  # of the last model that `target_loss` has waited for
@@ -25,6 +26,7 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
     plateau_round_count: int = 0  # trained rounds since then; negative after `defer_plateau`
     reserved_amount: int = 0  # forfeits that may still be refunded
     claimed_amount: int = 0  # deferred pay, for which `total_budget` keeps room
+    audit_amount: int = 0  # validators' expected pay for the audits after one more round
     # By key: pending amounts that the operator had paid out before a restore lost their audits.
     prepaid_amounts: dict[str, int] = {}
 
@@ -83,15 +85,15 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
         return reward if max_amount is None else min(reward, max_amount)
 
     def check_total_budget(
-        self, previous: Parameters, parameters: Parameters, open_amount: int
+        self, previous_budget: int, budget: int, open_amount: int
     ) -> Refusal | None:
         """Refuse a lower `total_budget` that deferred pay, refunds or the open round would exceed.
 
         `open_amount` is the `reward_budget` of the open round, or 0 without one.
         """
-        budget, min_budget = parameters.total_budget, self.committed_amount + open_amount
+        min_budget = self.committed_amount + open_amount
         owed_amount = min_budget - self.spent_amount
-        is_lower = budget and (budget < previous.total_budget or not previous.total_budget)
+        is_lower = budget and (budget < previous_budget or not previous_budget)
         if not (is_lower and owed_amount and budget < min_budget):
             return None
         purpose, remedy = "deferred pay and refunds", "which stops training"
@@ -110,7 +112,7 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
         """Return why the next round must not train, with the remedy, if it must not."""
         budget, loss = parameters.total_budget, self.loss
         expected_payout = max(1, min(self.last_payout, parameters.round_reward))
-        if budget and budget - self.committed_amount < expected_payout:
+        if budget and budget - self.committed_amount < expected_payout + self.audit_amount:
             reserves = {"refunds": self.reserved_amount, "deferred pay": self.claimed_amount}
             reserve = "".join(
                 f"{format_amount(amount, parameters.reward_unit)} is reserved for {name}, "
@@ -118,10 +120,12 @@ class TrainingProgress(msgspec.Struct, kw_only=True):
                 if amount
             )
             outlook = "; training resumes if audits free enough" if reserve else ""
+            audits = " and its audits" if self.audit_amount else ""
             spent = format_amount(self.spent_amount, parameters.reward_unit)
             return (
                 f"{spent} of total_budget ({budget:,}) is spent, {reserve}and "
-                f"the rest does not pay for another round{outlook}; raise total_budget to continue"
+                f"the rest does not pay for another round{audits}{outlook}; "
+                "raise total_budget to continue"
             )
         if 0 < parameters.max_rounds <= self.trained_round_count:
             return f"max_rounds ({parameters.max_rounds}) is reached; raise it to continue"
