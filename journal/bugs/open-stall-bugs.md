@@ -1,6 +1,6 @@
 # Open bugs that stall rounds or payouts
 
-- **Found by:** testers who did not write the code, on running pools of release 0.5.0. The last six come from simulations and reading.
+- **Found by:** testers who did not write the code, on running pools of release 0.5.0. The last five come from simulations and reading.
 - **Tests:** Each is a strict expected failure in `tests/DIRECTORY/test_open_stall_bugs.py`, with the bug's name as its reason.
   Causes are relative to `src/hearthline/`.
 
@@ -17,7 +17,6 @@
 | `flood-expires-newcomer-claims` | A flood of free keys fills the ledger or `total_budget`. An honest newcomer whose updates all fail a test loses its deferred pay. | [Before an audit, its claim looks like the flood's](newcomer-claims-expire.md), and those share 1 audit in 65. | `protocol`: all five honest claims expire. |
 | `audit-backlog-refuses-newcomers` | Keys leave faster than they are audited. Their pay waits ever longer, and at 50,000 accounts the pool refuses newcomers. | [Each key needs an audit](k31-departed-keys-close-slots.md), and `protocol/ledger/backlog.py` bounds the state. | `protocol`: 19 of 90 newcomers get a slot. |
 | `screening-skips-small-segments` | Poison affects only a segment with under a third of the sequences. Screening misses it. | `sort_round_batches` in `protocol/batch_usage.py` [takes the slice from a large segment](small-segments-zero-honest-updates.md). | `protocol`: a segment with a fifth supplies none of 30 slices. |
-| `three-silent-nodes-delay-reveal` | A worker tries three silent storage nodes of one site in a row at the commit deadline. An upload that needs its whole window is late. | `client/home_transport.py` [waits for each timeout in turn](two-silent-homes-delay-reveal.md). | `client`: a poll and three timeouts take 10 s, against a margin of 5 s. |
 | `small-pool-keeps-low-quorum` | A pool begins with under six validators. Further ones are refused until the operator raises `quorum_size`. | `operations/init.py` stores a majority of the first validators, and `protocol/committees/sizes.py` raises a quorum only with its committee. | `protocol`: a pool that grows from two to seven keeps a quorum of two. |
 
 

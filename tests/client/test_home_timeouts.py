@@ -168,3 +168,15 @@ async def test_polls_at_busy_nodes_open_one_connection_to_each(stack, monkeypatc
         assert await home.send_request("/poll", bytes, wait_ms=1) == b"late"
         await wait_until(lambda: not home._session.connector._acquired)
     assert [len(set(transports)) for transports in polls.values()] == [1, 1]
+
+
+async def test_three_silent_nodes_delay_a_reveal_by_less_than_its_margin(stack):
+    nodes = [StorageNode(name, f"http://{name}.invalid") for name in "abcdefg"]
+    home = await open_scripted_round(stack, nodes, reveal_window_ms=30_000, failover_ms=5000)
+    deadline_ms = home.latest_status.commit_deadline_ms
+    home.get_pool_time_ms = lambda: deadline_ms
+    response = msgspec.json.encode(build_response(home, phase=Phase.REVEAL))
+    home._fetch_body = AsyncMock(side_effect=[*[TimeoutError] * 3, response])
+    await home.wait_for_commit_close(1)
+    calls = [call.args for call in home._fetch_body.call_args_list[:3]]
+    assert calls[0][3] + sum(arguments[4] for arguments in calls) < 5  # the wait and the timeouts

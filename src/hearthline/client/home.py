@@ -52,6 +52,7 @@ _OVERTIME_SHARE = 0.5  # of a round's delay, which a home that fails late can ad
 _WAIT_PER_DELAY = 4  # a home that answers late gets fewer polls
 _EARLY_POLL_SCALE = 0.25  # of `PUBLICATION_WAIT_MS`
 _CLOSE_POLL_SCALE = 0.5  # likewise, from the commit deadline until the commits close
+_CLOSE_TIMEOUT_SCALE = 0.8  # of `NODE_TIMEOUT_S`, for that poll
 _MIN_WAIT_MS = 1000  # of a poll that the cutoff limits
 _MAX_STATUS_AGE_S = 10.0  # for an upload that starts after send-by
 
@@ -118,13 +119,14 @@ class HomeClient(HomeTransport):
             status = self.latest_status or status
             query = f"after_version={status.version}"
             scale = compute_timeout_scale((status.reveal_deadline_ms - status.send_by_ms) / 1000)
-            # The poll and two silent nodes fit into the margin after send-by.
+            # The poll and three silent nodes fit into the margin after send-by.
             is_early = self.get_pool_time_ms() < status.commit_deadline_ms
             wait_ms = self._choose_wait_ms(
                 scale * (_EARLY_POLL_SCALE if is_early else _CLOSE_POLL_SCALE)
             )
             try:
-                await self._fetch_publication(query, wait_ms, 0, is_closed, scale)
+                timeouts_s = [scale * _CLOSE_TIMEOUT_SCALE * NODE_TIMEOUT_S] * 3
+                await self._fetch_publication(query, wait_ms, 0, is_closed, timeouts_s)
             except RefusedError:
                 if not is_closed():
                     await asyncio.gather(self._refresh_nodes(), asyncio.sleep(MAX_RETRY_DELAY_S))
@@ -313,7 +315,7 @@ class HomeClient(HomeTransport):
         wait_ms: int,
         queue_delay_s: float = 0.0,
         is_obsolete: Callable[[], bool] = lambda: False,
-        timeout_scale: float = 1.0,
+        first_timeouts_s: Sequence[float] = (),
     ) -> _PublicationResponse:
         path, send_ms = f"{PUBLICATION_PATH}?{query}", get_monotonic_ms()
         response = await self.send_request(
@@ -322,7 +324,7 @@ class HomeClient(HomeTransport):
             wait_ms=wait_ms,
             queue_delay_s=queue_delay_s,
             is_obsolete=is_obsolete,
-            timeout_scale=timeout_scale,
+            first_timeouts_s=first_timeouts_s,
         )
         if (status := self._adopt_publication(response, send_ms)) is None:
             return response

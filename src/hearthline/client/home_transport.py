@@ -193,20 +193,21 @@ class HomeTransport:
         wait_ms: int = 0,
         queue_delay_s: float = 0.0,
         is_obsolete: Callable[[], bool] = lambda: False,
-        timeout_scale: float = 1.0,
+        first_timeouts_s: Sequence[float] = (),
         body_buffer: BodyBuffer | None = None,
     ) -> ResultT:
         """GET `path`, or POST `message` to it, until a node answers or refuses for good.
 
         All attempts of a long poll share `wait_ms`, so a second silent node costs only its timeout.
         `queue_delay_s` extends the timeout of a request that all workers send at the same time.
+        `first_timeouts_s` replace the doubling timeouts of the first attempts.
         This raises `unavailable` if `is_obsolete` holds after a cycle of failures and its refresh.
         `body_buffer` receives a body that does not arrive with the head of its response.
         """
         body = None if message is None else msgspec.json.encode(message)
         warning_s = time.monotonic() + REPORT_INTERVAL_S
         wait_end_s = time.monotonic() + wait_ms / 1000
-        attempts = NodeAttempts(self._order)
+        attempts, first_timeouts = NodeAttempts(self._order), iter(first_timeouts_s)
         polls, delay_s = (_Polls(queue_delay_s), 0.0) if wait_ms else (None, queue_delay_s)
         with contextlib.closing(polls) if polls else contextlib.nullcontext():
             while True:
@@ -214,8 +215,8 @@ class HomeTransport:
                 if attempts.failure_count:
                     self.set_home(node.name)
                 factor = 2 ** min(attempts.count_timeouts(node), _MAX_DOUBLING_COUNT)
-                timeout_s = delay_s + timeout_scale * factor * NODE_TIMEOUT_S
-                timeout_s += 2 * self.overload_delay_s
+                timeout_s = next(first_timeouts, factor * NODE_TIMEOUT_S)
+                timeout_s += delay_s + 2 * self.overload_delay_s
                 wait_s = max(0.0, wait_end_s - time.monotonic())
                 try:
                     request = self._fetch_body(
