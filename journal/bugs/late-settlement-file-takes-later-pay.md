@@ -5,3 +5,4 @@
 - **Cause:** The write-off was what a key had been paid beyond all its awards, including those since the first restore.
 - **Fix:** Only awards up to the settlement's last round count, with later refunds of their claims.
 - **Test:** `tests/operations/test_restore_sequences.py::test_settlement_file_of_a_second_restore_takes_no_later_pay`
+- **Left:** The write-off also counts toward the refunds of all open claims, which then include some from after the first restore. Those refunds can be lower; nothing is paid twice.

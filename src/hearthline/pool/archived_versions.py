@@ -10,7 +10,7 @@ _FILE_PREFIX = "archived-version-"
 def write_archived_version(pool_path: Path, coordinator_name: str, version: str) -> None:
     """Overwrite in place and without fsync: an older or missing version only proves less."""
     path = pool_path / f"{_FILE_PREFIX}{coordinator_name}"
-    with suppress(OSError), open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o600), "w") as file:
+    with suppress(OSError), open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o644), "w") as file:
         file.write(version)
 
 
