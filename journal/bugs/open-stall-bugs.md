@@ -6,7 +6,6 @@
 
 | Name | Trigger and effect | Cause | Directory, and what the test shows |
 |---|---|---|---|
-| `pattern-change-blocks-settle` | `payout_address_pattern` refuses about 70,000 unpaid addresses. Each `settle` fails with `too_large`, so nobody is paid. | `_add_refused_addresses` in `coordinator/submissions.py` puts all their digests into one entry, whose limit is 1 MiB. | `coordinator`: 72,000 such rows block a valid address. |
 | `outage-disables-garbage-collection` | The quorum is lost while a round ends. The remaining coordinator grows by 850 MB an hour. | `coordinator/critical_path.py` pauses the collector by the state machine's time, which then stands still. | `coordinator`: it is still off after 600 s of a mock clock. |
 | `removed-coordinator-stays-voter` | Two of five coordinators are down, and one is replaced. One restart then halts the pool, which does not resume when that coordinator returns. | `remove_unlisted_members` in `coordinator/replication/membership.py` waits for every listed coordinator, so the quorum is four of six. | `replication`: with four serving, the member stays. |
 | `leader-mtu-black-hole-stalls-log` | Large packets from and to the leader are dropped. Heartbeats pass, so it stays leader, and no coordinator answers. One run of three suggested a second cause. | A probe of `coordinator/replication/uplink.py` stalls in its TLS handshake, without unacknowledged data, which counts as no lag. | `replication`: probes without a handshake answer do not lag. |

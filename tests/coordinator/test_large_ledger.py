@@ -1,6 +1,7 @@
-"""`settle` and the archive proceed despite many readers of the ledger, and on a slow link."""
+"""`settle` and the archive proceed despite many readers or refused addresses, and slow links."""
 
 import asyncio
+import sqlite3
 import threading
 from contextlib import closing, suppress
 from unittest.mock import AsyncMock, Mock
@@ -17,6 +18,7 @@ from hearthline.coordinator.log_uploads import LogUploader
 from hearthline.coordinator.node import run_coordinator
 from hearthline.coordinator.submissions import SubmissionHandler
 from hearthline.pool.directory import PoolDirectory
+from hearthline.protocol.crypto import get_public_key
 from hearthline.protocol.entries import RecordSettlement
 from hearthline.protocol.parameters import Parameters
 from tests.coordinator.test_settlements import set_addresses, settle_rewards
@@ -133,3 +135,30 @@ async def test_history_is_read_beside_a_range_report_and_once_for_many_clients(
         finally:
             is_released.set()
             await report
+
+
+async def test_valid_address_is_paid_beside_72_000_refused_ones(cluster):
+    await cluster.run_round()
+    await set_addresses(cluster, cluster.validator_keys[:1])
+    await cluster.change_parameters(payout_address_pattern="account")
+    path = cluster.pool.get_node_directory("coordinator-0") / DATABASE_FILE_NAME
+    rows = [{"key": f"{index:064x}", "address": f"old-{index}"} for index in range(72_000)]
+    with closing(sqlite3.connect(path, 240)) as connection:  # the API limits the address rate
+        connection.executemany("INSERT INTO accounts VALUES (:key, 1, 1, 0, 0, 1)", rows)
+        connection.executemany("INSERT INTO address_changes VALUES (:key, 1, :address, 0)", rows)
+        connection.commit()
+    settlement = (await settle_rewards(cluster, paid_through_round=0)).settlement
+    assert [item.key for item in settlement.payments] == [get_public_key(cluster.validator_keys[0])]
+
+
+async def test_too_many_refused_and_accepted_addresses_are_settled_in_parts(
+    busy_replica, monkeypatch
+):
+    monkeypatch.setattr(ledger_tables, "MAX_LISTED_ADDRESS_COUNT", 2)
+    names = ["old-1", "old-2", "old-3", "new-1", "new-2", "new-3", None]
+    rows = [(f"{index:064x}", name, index + 1) for index, name in enumerate(names)]
+    monkeypatch.setattr(ledger_tables, "read_unpaid_amounts", lambda _: rows)
+    busy_replica.machine.pool.parameters = Parameters(payout_address_pattern="new-.")
+    handler = SubmissionHandler(Mock(), busy_replica, AsyncMock(), Mock(), Mock())
+    entry = await handler._add_refused_addresses(RecordSettlement(1, 1))
+    assert {*entry.accepted_addresses} == set(map(ledger_tables.hash_address, ["new-2", "new-3"]))

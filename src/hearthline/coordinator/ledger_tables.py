@@ -29,7 +29,8 @@ from hearthline.protocol.messages import PayoutAddress
 from hearthline.protocol.records import Stake
 
 ACCOUNT_ENTRY_COUNT = 50
-_ADDRESS_DIGEST_SIZE = 8  # a proposal holds 69,000; a collision would only delay a payment
+MAX_LISTED_ADDRESS_COUNT = 65_000  # of one `RecordSettlement`; a proposal holds 69,000 digests
+_ADDRESS_DIGEST_SIZE = 8  # a collision would only delay a payment, or pay a key's own address
 
 # Validator pay vests at once, and so did all pay before there were transfers.
 _INSERT_ENTRIES = """
@@ -134,6 +135,9 @@ def close_settlement(
             {*entry.refused_addresses},
         )
         payable_rows = [row for row in rows if row[1] and hash_address(row[1]) not in refused]
+        if entry.accepted_addresses is not msgspec.UNSET:
+            accepted = {*entry.accepted_addresses}
+            payable_rows = [row for row in rows if row[1] and hash_address(row[1]) in accepted]
     settlement = build_settlement(pool_id, first_round, entry.last_round, payable_rows)
     carried_amount = sum(amount for _, _, amount in rows) - settlement.total_amount
     fields = msgspec.structs.asdict(settlement)

@@ -203,8 +203,15 @@ class SubmissionHandler:
         await self._reader.wait_for_barrier()
         database = self._replica.database
         rows = await database.run_reserved_query("internal", ledger_tables.read_unpaid_amounts)
-        digests = map(ledger_tables.hash_address, await self.find_refused_addresses(rows))
-        return replace(entry, refused_addresses=tuple(sorted(digests)))
+        refused = await self.find_refused_addresses(rows)
+        if len(refused) <= (max_count := ledger_tables.MAX_LISTED_ADDRESS_COUNT):
+            digests = sorted(map(ledger_tables.hash_address, refused))
+            return replace(entry, refused_addresses=tuple(digests))
+        # The largest amounts go first. The next settlement pays the other addresses.
+        rows.sort(key=lambda row: row[2], reverse=True)
+        accepted = dict.fromkeys(row[1] for row in rows if row[1] and row[1] not in refused)
+        digests = sorted(map(ledger_tables.hash_address, list(accepted)[:max_count]))
+        return replace(entry, accepted_addresses=tuple(digests))
 
     async def check_upload(
         self,

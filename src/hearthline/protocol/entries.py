@@ -274,6 +274,8 @@ class RecordSettlement(LogEntry, frozen=True):
     is_paid: bool = False  # the operator has already paid the export of rounds 1 to `last_round`
     # `hash_address` of each address that the pattern refuses. The proposing coordinator sets it.
     refused_addresses: tuple[bytes, ...] = ()
+    # If those are too many, it lists accepted ones instead. Only these are then paid.
+    accepted_addresses: tuple[bytes, ...] | msgspec.UnsetType = msgspec.UNSET
 
 
 class UpgradeProtocol(LogEntry, frozen=True):
