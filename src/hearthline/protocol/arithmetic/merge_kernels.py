@@ -88,7 +88,7 @@ def apply_mean(
     if velocity is None:
         velocity = np.zeros(len(mean), np.int32)
     outputs = outputs or (np.empty(len(mean), np.float32), np.empty(len(mean), np.int32))
-    assert step > 0 and all(len(array) == len(mean) for array in (adapter, velocity, *outputs))
+    assert step > 0 and {*map(len, (adapter, velocity, *outputs))} == {len(mean)}
     _apply_mean(adapter, velocity, mean, momentum, compute_step_factor(spec, step), *outputs)
     return outputs
 
