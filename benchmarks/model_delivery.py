@@ -23,7 +23,7 @@ from devtools.faults.network import VirtualNetwork
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.home import HomeClient
 from hearthline.client.models import ModelFollower
-from hearthline.client.sessions import accelerate_transports, create_session
+from hearthline.client.sessions import create_session
 from hearthline.model.memory import keep_freed_memory
 from hearthline.protocol.arithmetic.packing import pack_block, unpack_blocks
 from tests.support.storage_cluster import wait_until
@@ -34,7 +34,6 @@ MEAN_RMS = 130  # of the values of the stand-in model's means
 async def run_keys(pool, round_number, keys, result_path):
     """Write when each of `keys`, a mapping to its home, held the mean, its result and the model."""
     keep_freed_memory()
-    accelerate_transports()
     config, spec = pool.config, pool.genesis.model
     async with contextlib.AsyncExitStack() as stack:
         session = await stack.enter_async_context(create_session(config.ca_file))

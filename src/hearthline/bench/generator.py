@@ -32,7 +32,7 @@ from hearthline.bench.workload import estimate_update_count, list_behaviors
 from hearthline.client.accounts import fetch_optional
 from hearthline.client.assets import AssetCache
 from hearthline.client.models import HeldModel, ModelFollower
-from hearthline.client.sessions import accelerate_transports, create_session
+from hearthline.client.sessions import create_session
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.memory import keep_freed_memory, release_freed_memory
 from hearthline.model.network import Network
@@ -60,7 +60,6 @@ async def run_generator(context: MachineContext, generator_index: int) -> None:
     genesis = context.pool.genesis
     set_thread_count(1)
     keep_freed_memory()  # as the standard worker does; each key's model is a new buffer
-    accelerate_transports()  # likewise
     async with (
         # Hundreds of generators would add a load on the coordinators that real workers do not.
         watch_pool(context, uses_home=len(context.plan.machines) > 1) as watcher,

@@ -54,17 +54,6 @@ def create_session(ca_file: str | Path | None = None) -> aiohttp.ClientSession:
     )
 
 
-def accelerate_transports() -> None:
-    """Make the running loop's new connections call OpenSSL without copying the bytes.
-
-    The loop stays asyncio's, which reads its sockets before it runs the timers that are due.
-    """
-    if sys.platform != "win32":
-        import aiofastnet
-
-        aiofastnet.patch_loop()
-
-
 def _create_request_class(proxies: dict[str, str]) -> type[aiohttp.ClientRequest]:
     """aiohttp's `trust_env` ignores `all_proxy`, and reads ~/.netrc on a thread in each request."""
     if not proxies.keys() & {"http", "https", "all"}:

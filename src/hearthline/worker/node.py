@@ -9,7 +9,6 @@ from pathlib import Path
 
 from hearthline.client.accounts import describe_vetting, warn_about_missing_address
 from hearthline.client.failover import cancel_task
-from hearthline.client.sessions import accelerate_transports
 from hearthline.model.kernels import set_thread_count
 from hearthline.model.memory import keep_freed_memory
 from hearthline.protocol.crypto import Digest
@@ -46,7 +45,6 @@ async def run_worker(
     Setting `stop_request` ends the call too, but only after a committed round.
     """
     keep_freed_memory()
-    accelerate_transports()
     monitor, stop_request = WorkerMonitor(), stop_request or asyncio.Event()
     worker: Worker | None = None
 
