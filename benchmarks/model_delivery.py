@@ -87,6 +87,7 @@ async def run_round(cluster, options):
         nodes = (psutil.Process(cluster.processes.get_pid(name)) for name in names)
         return sum(sum(node.cpu_times()[:2]) for node in nodes)
 
+    processes, slow_names = cluster.processes, cluster.names[: options.slow_nodes]
     rng = np.random.default_rng(cluster.round_number)
     values = rng.normal(0, MEAN_RMS, cluster.spec.value_count).astype(np.int16)
     submissions = await cluster.open_reveal_window(
@@ -102,6 +103,10 @@ async def run_round(cluster, options):
         mean = (await cluster.wait_for_status(lambda status: status.mean)).mean
         start_s, start_cpu_s = time.monotonic(), measure_cpu_s(cluster.names)
         keys_cpu_s = measure_cpu_s(paths)
+        quotas = dict.fromkeys(map(processes.get_pid, slow_names), options.slow_cores)
+        processes.start_node(
+            "quotas", "benchmarks.unequal_sites:enforce_quotas", {"quotas": quotas}
+        )
         await asyncio.gather(
             *(cluster.client.fetch_blob(mean, is_relayed=True) for _ in range(options.voters))
         )
@@ -109,6 +114,9 @@ async def run_round(cluster, options):
         voted_s = time.monotonic() - start_s
     final_s = time.monotonic() - start_s
     await wait_until(lambda: not any(map(cluster.processes.is_running, paths)))
+    processes.kill_node("quotas")
+    for name in slow_names:
+        processes.resume_node(name)
     results = [json.loads(path.read_text()) for path in paths.values()]
     *times_s, download_counts, moves = np.concatenate([rows for rows, _ in results]).T
     stages = [
@@ -128,7 +136,7 @@ async def run_rounds(directory, options):
     network = VirtualNetwork(directory, [f"storage-{index}" for index in range(options.nodes)])
     network.limit_links(options.link_mb_s * 10**6)
     async with run_storage_cluster(directory, network, options) as cluster:
-        for name in cluster.names[: options.slow_nodes]:
+        for name in cluster.names[: options.slow_nodes] if options.slow_link_mb_s else ():
             network.limit_link(name, "up", int(options.slow_link_mb_s * 10**6))
         for _ in range(options.rounds):
             await run_round(cluster, options)
@@ -140,7 +148,8 @@ def main():
     parser.add_argument("--nodes", type=int, default=1)
     parser.add_argument("--link-mb-s", type=int, default=320, help="of each node, each way")
     parser.add_argument("--slow-nodes", type=int, default=0)
-    parser.add_argument("--slow-link-mb-s", type=float, default=80, help="of their uplinks")
+    parser.add_argument("--slow-link-mb-s", type=float, help="of their uplinks")
+    parser.add_argument("--slow-cores", type=float, default=1, help="of each, from the mean on")
     parser.add_argument("--declared-mb-s", type=int, default=300, help="storage_bytes_per_s")
     parser.add_argument("--keys", type=int, default=100)
     parser.add_argument("--processes", type=int, default=4, help="that host the keys")
