@@ -45,3 +45,11 @@ Not built:
   In return, up to 32 cheaters no longer lower any honest rate; one used to.
 - Those 32 are all audited early. An attacker who repeats that can take up to 8 audits a round, but only of a pool with more work than its reward covers.
 - A lasting flood still takes 1%. A refund of it would be due only after the flood's last audit.
+
+## Checks
+
+| Run | Result |
+|---|---|
+| `devtools.simulation.claim_attacks` with floods of up to 90 keys a round, seeds 700-759 and 800-859 | About half lowered claims. No invariant failed, no noise vested, and `verify` accepted all. |
+| `benchmarks.sybil_pay --sybils 100 --seed 621` | False updates cost honest keys nothing under all six attacks. |
+| `benchmarks.vested_pay --workers 600 --validators 40 --seed 622` | Honest keys vested every award. Keys that cheat in 1%, 10% and 50% of their rounds vested 0.88, 0.73 and 0.63 per honest update. |

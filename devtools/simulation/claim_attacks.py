@@ -1,6 +1,6 @@
 """Random attacks on newcomers' deferred pay, with the promises that must hold after each.
 
-python -m devtools.simulation.claim_attacks FIRST_SEED SEED_COUNT
+python -m devtools.simulation.claim_attacks FIRST_SEED SEED_COUNT [FLOOD_FACTOR]
 """
 
 import random
@@ -30,7 +30,8 @@ _FALSE_WORKS = (FALSE_WORK, _DIVERGED_COPY, _DIVERGED_COPY, _DIVERGED_COPY._repl
 class ClaimAttack:
     """Honest keys that fail tests and leave, beside floods and keys that cheat at times."""
 
-    def __init__(self, seed: int) -> None:
+    def __init__(self, seed: int, flood_factor: int = 1) -> None:
+        self._flood_factor = flood_factor
         self._rng = rng = random.Random(seed)
         self._vetted_keys = world.build_keys("vetted", rng.choice((3, 12)))
         parameters = Parameters(
@@ -56,7 +57,7 @@ class ClaimAttack:
     def run_rounds(self) -> None:
         """Run the attack, end `total_budget` in half of the pools, and run all audits."""
         rng, pool = self._rng, self.study.pool
-        state, flood_size = pool.machine.pool, rng.choice((0, 3, 12, 30))
+        state, flood_size = pool.machine.pool, self._flood_factor * rng.choice((0, 3, 12, 30))
         pool.vet_workers(self._vetted_keys)
         flood_round_count, round_count = rng.choice((1, 12)), rng.randrange(2, 13)
         for number in range(round_count):
@@ -103,6 +104,7 @@ class ClaimAttack:
         for body in (record.body for record in records):
             for update in body.updates:
                 earned_amounts[update.commit.key] += update.reward + update.deferred_reward
+            earned_amounts.subtract(body.refund_inputs.withheld_amounts)  # `verify` needs a flood
             remaining_budget = body.opening.remaining_budget
             failure_count += sum(not audit.is_passed for audit in body.audits)
             if remaining_budget is None or remaining_budget >= _ROUND_REWARD:
@@ -116,13 +118,15 @@ class ClaimAttack:
 
 def main() -> int:
     """Print the violations of each attack."""
-    first_seed, seed_count = map(int, sys.argv[1:])
+    first_seed, seed_count, *flood_factor = map(int, sys.argv[1:])
     failure_count = 0
     for seed in range(first_seed, first_seed + seed_count):
-        attack = ClaimAttack(seed)
+        attack = ClaimAttack(seed, *flood_factor)
         attack.run_rounds()
         violations = list(attack.list_violations())
-        print(f"seed {seed}: {len(attack.study.records)} rounds, {violations[:3]}", flush=True)
+        records = attack.study.records
+        count = sum(bool(record.body.refund_inputs.withheld_amounts) for record in records)
+        print(f"seed {seed}: {len(records)} rounds, {count} floods, {violations[:3]}", flush=True)
         failure_count += bool(violations)
     return int(failure_count > 0)
 

@@ -69,7 +69,7 @@ WORKERS = [derive_key("worker", index) for index in range(8)]
 HONEST_COUNT = 4  # the other workers fail every audit
 
 
-def create_old_pool(path, version):
+def create_old_pool(path, version, claimed_amount=0):
     """Return a paused pool of `version` with one round, whose pay is pending, and its record."""
     genesis = create_synthetic_pool(path, parameters=PARAMETERS).genesis
     stakes = {get_public_key(derive_key("validator", index)): 10**9 for index in range(4)}
@@ -91,6 +91,7 @@ def create_old_pool(path, version):
         entries.SetStorageNodes(pool.config.storage_nodes),
     ]
     machine.apply_batch(entries.Batch(0, [entries.SetPaused(True), *changes]))
+    machine.pool.progress.claimed_amount += claimed_amount
     machine.pool.protocol_version = version  # as after the conversion of an earlier checkpoint
     (directory := pool.get_node_directory("coordinator-0")).mkdir(parents=True)
     with contextlib.closing(Database(directory / DATABASE_FILE_NAME, pool.pool_id)) as database:
@@ -245,8 +246,8 @@ def start_operator(tmp_path, monkeypatch):
     monkeypatch.setattr("tests.support.synthetic_pool.build_submission", build_work)
 
     @contextlib.asynccontextmanager
-    async def start_pool(version=PROTOCOL_VERSION, seed=0):
-        pool, record = create_old_pool(tmp_path / "pool", version)
+    async def start_pool(version=PROTOCOL_VERSION, seed=0, claimed_amount=0):
+        pool, record = create_old_pool(tmp_path / "pool", version, claimed_amount)
         async with start_cluster(pool) as cluster:
             operator = Operator(cluster, record, random.Random(seed))
             await operator.create_backup()
@@ -600,3 +601,11 @@ def test_withdrawal_stays_lost_in_a_backup_from_before_its_repetition(tmp_path):
     write_segment_record(backup_path, replace(record, is_withdrawal_lost=True))
     mark_lost_withdrawals(pool_path, backup_path)
     assert find_segment_record(pool_path, segment).excludes_documents
+
+
+async def test_upgrade_sets_total_budget_before_it_checks_what_is_owed(start_operator):
+    async with start_operator(version=3, claimed_amount=4 * ROUND_REWARD) as operator:
+        with pytest.raises(HearthlineError, match="set at least"):
+            await operator.upgrade_pool()
+        await operator.run_operation(upgrade_pool, ["total_budget=0"])
+        assert (await operator.client.get_status()).protocol_version == PROTOCOL_VERSION

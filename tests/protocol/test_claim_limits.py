@@ -104,9 +104,9 @@ def test_earlier_cheaters_expire_no_claim_when_total_budget_ends():
     check_money(study)
 
 
-@pytest.mark.parametrize("seed", [2, 16, 213])
-def test_random_attack_on_claims_breaks_no_promise(seed):
-    attack = ClaimAttack(seed)
+@pytest.mark.parametrize(("seed", "flood_factor"), [(2, 1), (16, 1), (213, 1), (713, 3), (748, 3)])
+def test_random_attack_on_claims_breaks_no_promise(seed, flood_factor):
+    attack = ClaimAttack(seed, flood_factor)
     attack.run_rounds()
     assert list(attack.list_violations()) == []
 
