@@ -11,6 +11,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from hearthline import service
+from hearthline.client import home as home_module
 from hearthline.client import home_transport
 from hearthline.client.wire import Publication, PublicationResponse
 from hearthline.protocol.crypto import Signed, sign_message
@@ -180,3 +181,30 @@ async def test_three_silent_nodes_delay_a_reveal_by_less_than_its_margin(stack):
     await home.wait_for_commit_close(1)
     calls = [call.args for call in home._fetch_body.call_args_list[:3]]
     assert calls[0][3] + sum(arguments[4] for arguments in calls) < 5  # the wait and the timeouts
+
+
+@pytest.mark.parametrize(
+    ("was_down", "lead_ms", "expected_name", "expected_count"),
+    [(True, 60_000, "a", 2), (True, 6000, "b", 0), (False, 60_000, "a", 0)],
+)
+async def test_commit_with_time_to_spare_returns_to_a_recovered_site(
+    stack, monkeypatch, was_down, lead_ms, expected_name, expected_count
+):
+    async def fetch_body(node, path, *arguments):
+        return msgspec.json.encode(build_response(home))
+
+    monkeypatch.setattr(home_module, "STALL_TIMEOUT_S", 600)
+    monkeypatch.setattr(home_transport, "LOG_CYCLE_S", 600)
+    home = await open_scripted_round(stack, commit_window_ms=420_000, failover_ms=5000)
+    home.get_pool_time_ms = lambda: home.latest_status.commit_deadline_ms - lead_ms
+    for node, latency_s in zip(NODES, (0.01, 0.2), strict=True):
+        home._order.record_probe(node, latency_s)
+    home.storage.health.down_names = frozenset(["a"] * was_down)
+    home.set_home("b" if was_down else "a")
+    home._fetch_body, home.send_hedged_request = AsyncMock(side_effect=fetch_body), AsyncMock()
+    await home.choose_home()
+    await home.submit_commit(None)
+    assert (home.list_nodes()[0].name, home._fetch_body.call_count) == (
+        expected_name,
+        expected_count,
+    )

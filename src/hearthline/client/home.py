@@ -42,7 +42,7 @@ from hearthline.protocol.records import Phase, PoolInfo, RoundOpening, Status, W
 from hearthline.protocol.rounds.admission import compute_cutoff_ms, estimate_cutoff_time_ms
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
 from hearthline.protocol.version import PROTOCOL_VERSION
-from hearthline.timing import ABANDON_TIMEOUT_S, MAX_RETRY_DELAY_S, NODE_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S, MAX_RETRY_DELAY_S, NODE_TIMEOUT_S, STALL_TIMEOUT_S
 
 MAX_FORWARDED_ITEMS_SIZE = 2**18
 
@@ -150,6 +150,8 @@ class HomeClient(HomeTransport):
         parameters = self.opening.parameters if self.opening else DEFAULT_PARAMETERS
         margin_ms = compute_retry_margin_ms(parameters, parameters.commit_window_ms)
         deadline_ms = self.latest_status.commit_deadline_ms if self.latest_status else 0
+        if deadline_ms - 2 * margin_ms > self.get_pool_time_ms():
+            await self._return_to_preferred_node()
         self._commit_receipt = await self.send_hedged_request(
             "/v1/commits",
             _RECEIPT_DECODER.decode,
@@ -159,6 +161,13 @@ class HomeClient(HomeTransport):
             margin_ms / 1000,
         )
         return self._commit_receipt
+
+    async def _return_to_preferred_node(self) -> None:
+        """A site that has recovered since the reservation would otherwise get no reveals."""
+        if self._has_chosen_home and self._order.is_displaced:
+            with contextlib.suppress(*REQUEST_ERRORS):
+                await asyncio.wait_for(self.get_status(), STALL_TIMEOUT_S)
+                await self.choose_home()
 
     def create_upload(self, message: Signed[Reveal], data: Buffer) -> RevealUpload:
         """Return the upload of an update, after `wait_for_commit_close`. The home follows it."""

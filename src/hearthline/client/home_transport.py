@@ -143,6 +143,7 @@ class HomeTransport:
         self._session = session
         self._order = NodeOrder(pool.storage_nodes, self.storage.health)
         self._probes: list[asyncio.Task[None]] = []
+        self._has_chosen_home = False  # a caller of `set_home` alone keeps its choice
         self._refresh: asyncio.Task[None] | None = None
         self.overload_delay_s = 0.0  # a decaying maximum of the delay of responses to GET requests
 
@@ -166,6 +167,7 @@ class HomeTransport:
         That node gets no request if it is the home. A silent one delays no reservation for long.
         """
         timeout_s = LOG_CYCLE_S if self._order.has_latencies else NODE_TIMEOUT_S
+        self._has_chosen_home = True
         for task in self._probes:
             cancel_task(task)
         nodes = self._order.list_probed_nodes()

@@ -36,6 +36,12 @@ class NodeOrder:
         """Whether any site has answered a probe."""
         return bool(self._latencies_s)
 
+    @property
+    def is_displaced(self) -> bool:
+        """Whether the home may not be the node that the worker would use without any fault."""
+        latencies_s = [self._latencies_s.get(_get_site(node), -1.0) for node in self.nodes]
+        return self.list_nodes()[0] != self.nodes[latencies_s.index(min(latencies_s))]
+
     def set_nodes(self, nodes: Sequence[StorageNode]) -> None:
         """Draw a new preference, which gives new nodes their share of the workers."""
         self.nodes = SYSTEM_RANDOM.sample(nodes, len(nodes))
