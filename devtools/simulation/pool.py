@@ -148,7 +148,7 @@ class SimulatedPool:
     def schedule_site_loss(self, lead_ms: int) -> None:
         """Stop every third validator and storage node, `lead_ms` before the reveal deadline."""
         events = self._context.events
-        delay_ms = self.machine.get_status().reveal_deadline_ms - lead_ms - events.now_ms
+        delay_ms = max(0, self.machine.get_status().reveal_deadline_ms - lead_ms - events.now_ms)
         self.pause_validators(self.validator_keys[::3], delay_ms, delay_ms)
         stop_nodes = functools.partial(self.down_storage_nodes.update, self._storage_names[::3])
         events.schedule_call(delay_ms, stop_nodes)
@@ -242,7 +242,8 @@ class SimulatedPool:
 
     def _detect_paused_validators(self) -> None:
         committees, now_ms = self.machine.committees, self.machine.time_ms
-        if committees is None or self._timing.detection_ms is None:
+        if not (committees and committees.attempt) or self._timing.detection_ms is None:
+            self._pause_times_ms = {}
             return
         registry, end_ms = committees.registry, now_ms - self._timing.detection_ms
         self._pause_times_ms = {

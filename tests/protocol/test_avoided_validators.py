@@ -101,3 +101,19 @@ def test_step_vote_with_many_avoided_voters_survives_a_further_failure_without_a
     pool.pause_validators([pool.validator_keys[min(vote.awaited & set(voters[20:41]))]], 0, 0)
     finish_round(pool)
     assert vote.draw_count == draw_count > 45
+
+
+def test_gradient_votes_replace_avoided_voters_before_any_timeout():
+    pool = create_vetted_pool(60, evaluation_time_ms=2000)
+    pool.start_round(WORKERS[:10])
+    registry, votes = (
+        pool.machine.committees.registry,
+        pool.machine.committees.attempt.gradients.votes,
+    )
+    avoided = set(range(0, 60, 3))
+    pool.pause_validators([pool.validator_keys[item] for item in avoided], 0, 0)
+    pool.propose_entry(AvoidValidators(1, tuple(avoided)))
+    assert any(vote.count_missing(vote.awaited & avoided) for vote in votes)
+    run_until(pool, lambda: not any(vote.count_missing(vote.awaited & avoided) for vote in votes))
+    assert not any(vote.answered_ms for vote in votes) and registry.avoided == avoided
+    finish_round(pool)

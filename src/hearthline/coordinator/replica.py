@@ -46,6 +46,7 @@ from hearthline.protocol.ledger.settlements import SettlementSummary
 from hearthline.protocol.machine import Outcome, StateMachine
 from hearthline.protocol.messages import Receipt
 from hearthline.protocol.records import RoundRecord, Status
+from hearthline.service.logs import log_timing
 from hearthline.timing import LOG_CYCLE_S, MAX_PUBLICATION_S
 
 EntryT = TypeVar("EntryT")
@@ -119,6 +120,7 @@ class Replica:
         self._unconfirmed: RoundRecord | None = None
         self._final_index = 0  # of the record that decided the latest round, or made it final
         self._is_checkpoint_due = False
+        self._final_times_ms: dict[str, int] = {}  # of the latest round's stages, for `log_timing`
 
     @property
     def has_unconfirmed_round(self) -> bool:
@@ -199,7 +201,9 @@ class Replica:
 
     def finalize_round(self) -> None:
         """Make the decided round final. It then awaits `confirm_round`."""
+        self._final_times_ms["archived"] = self.clock.get_time_ms()
         self._unconfirmed, self._status = self.machine.finalize_round(), None
+        self._final_times_ms["finalized"] = self.clock.get_time_ms()
 
     def confirm_round(self, defers_checkpoint: bool = False) -> None:
         """Publish and store the round that the last record made final, if any."""
@@ -208,7 +212,10 @@ class Replica:
             # The next opening, the checkpoint and the database wait until workers have the results.
             end_time = time.monotonic() + self._estimate_publication_s(record)
             self.publication_end_time = self.database.earliest_write_time = end_time
+            times_ms = self._final_times_ms | {"confirmed": self.clock.get_time_ms()}
             self.archive.add_round(record)
+            times_ms["indexed"] = self.clock.get_time_ms()
+            log_timing(record.header.round_number, "finality", times_ms)
             _logger.info("round %d is final", record.header.round_number)
             self.notify_all()
         if self._is_checkpoint_due and not defers_checkpoint:
@@ -243,7 +250,9 @@ class Replica:
                 self.finalize_round()
             elif not batch.is_confirmation:
                 self._unconfirmed, self.last_change_index = self._apply_batch(batch), index
-            if self.has_unconfirmed_round or (self.machine.is_round_decided and not was_decided):
+            if is_new := self.machine.is_round_decided and not was_decided:
+                self._final_times_ms = {"sent": batch.time_ms, "decided": self.clock.get_time_ms()}
+            if self.has_unconfirmed_round or is_new:
                 self._final_index = index
         self.position, self.writer, self.origin = record.position, batch.writer, None
         self.applied_time, self._status = time.monotonic(), None

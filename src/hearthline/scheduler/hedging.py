@@ -57,7 +57,7 @@ def count_voters(vote: Vote) -> int:
     """Return the further draws that the gradient's or a dispute's `vote` needs."""
     absent = _list_late_voters(vote) | (vote.awaited & vote.registry.unresponsive)
     if not (count := vote.count_missing(absent)):
-        return 0
+        return vote.count_missing(absent | (vote.awaited & vote.registry.avoided))
     is_gradient = isinstance(vote, GradientVote)
     return count + count // 2 if is_gradient else max(count, vote.draw_count // 2)
 
@@ -148,10 +148,13 @@ class BackupPlanner:
         absent |= awaited & silent_validators
         if not (absent and (count := task.count_missing(absent))):
             return 0
-        if overdue_ms is not None and progress.end_ms is not None:
-            count = 2 * count + SPARE_BACKUP_COUNT
+        is_late = overdue_ms is not None and progress.end_ms is not None
+        draw_count = _count_draws_past(
+            task, task.iterate_order(), count + is_late, silent_validators
+        )
+        draw_count = max(draw_count, is_late * (2 * count + SPARE_BACKUP_COUNT))
         budget += DRAWS_PER_AVOIDED_SEAT * parameters.seats_per_validator * len(registry.avoided)
-        return self._reserve_backups(task, count, budget, silent_validators)
+        return self._reserve_backups(task, draw_count, budget)
 
     def count_standby_backups(self, task: Agreement, silent_validators: Set[int]) -> int:
         """Return the draws with which a leaf of an open wave survives further failures.
@@ -165,16 +168,12 @@ class BackupPlanner:
         absent |= awaited & silent_validators
         present = [item for item in task.assigned_ms if item in awaited - absent]
         count = task.count_missing(absent.union(present[:TOLERATED_FAILURE_COUNT]))
-        budget = _compute_backup_budget(task) // 2
-        return count and self._reserve_backups(task, count, budget, silent_validators)
+        return count and self._reserve_backups(task, count, _compute_backup_budget(task) // 2)
 
-    def _reserve_backups(
-        self, task: Agreement, count: int, budget: int, silent_validators: Set[int]
-    ) -> int:
-        """Return the draws for up to `count` backups, or 0 if the wave has used `budget`."""
+    def _reserve_backups(self, task: Agreement, count: int, budget: int) -> int:
+        """Return up to `count` draws, or 0 if the wave of `task` has used `budget`."""
         registry, counts = task.registry, self._counts[task.progress]
         count = min(count, 2 * registry.parameters.committee_size)
-        count = _count_draws_past(task, task.iterate_order(), count, silent_validators)
         total = len(task.assigned_ms.keys() - registry.suspended) + count - len(task.members)
         if total > counts.get(task.task_id, 0):
             if sum(counts.values()) >= budget:
