@@ -157,3 +157,8 @@ which took 8.6-10.7, 34-37 and 25.5 s. It refuses the real size on these machine
 2. **From the seal to half of the workers takes 4-5 s,** of which the step vote has 2 ([roofline](after-the-seal.md)). So 6 s needs a seal within one second.
 3. **100,000 workers** saturate each coordinator's single loop. Front-end processes are not built.
 4. **40 MB updates** need about twice the bytes per second that these machines carry. TLS runs on a storage node's loop.
+
+## Version 6 before any tuning
+
+**Question.** Version 6 replaced the reveal path, and has never been timed. Where does a quarter of the storm spend its time now, without a fault, with a site's servers killed, and with a site cut off?
+Only machines with unequal processors, links of their own and delay between sites have shown that tail. 27 machines are the fewest that keep the storm's load per machine and eight hosts per site.
