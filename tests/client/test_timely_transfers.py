@@ -6,6 +6,7 @@ import time
 from collections import Counter
 from types import SimpleNamespace
 
+import aiohttp
 import pytest
 
 from hearthline.client import reveal_sender, storage_reveals, timing
@@ -149,3 +150,24 @@ async def test_uncopied_reveal_leaves_a_node_that_lags_alone_and_names_it(
     upload = RevealUpload(transport, message, DATA, ["busy", "other"])
     assert await upload.obtain_receipt() == expected
     assert paths[expected].endswith("previous_node=busy&start_proof=x") == (expected == "other")
+
+
+async def test_start_proof_outlasts_any_number_of_refused_connections(monkeypatch):
+    monkeypatch.setattr(storage_reveals, "compute_backoff_s", lambda count: 0)
+    paths = []
+
+    async def send_request(name, method, path, result_type, **options):
+        if method == "PUT":
+            paths.append(path)
+        if len(paths) == 1 and method == "PUT":
+            (transfer,) = upload._transfers.values()
+            transfer.record_proof(UploadState(0, True, True, start_proof="x"))
+        if len(paths) < 100:
+            raise aiohttp.ClientConnectionError
+        return "receipt"
+
+    message = Signed(Reveal(1, "0" * 64, len(DATA), "0" * 64), "0" * 64, "0" * 128)
+    transport = SimpleNamespace(send_request=send_request, split_upload=split_buffer)
+    upload = RevealUpload(transport, message, DATA, ["only"])
+    assert await upload.obtain_receipt() == "receipt"
+    assert paths[-1].endswith("start_proof=x") and len(upload._history) == 2

@@ -206,3 +206,43 @@ def test_node_credits_only_one_move_of_an_upload():
     node.run_until(DEADLINE_MS + 5000)  # its sender is at another node meanwhile
     assert not node.allowances.claim_start(KEY, UploadStart(40_000, node.now_ms))
     assert node.find_expiry_ms(1000) == 4900
+
+
+def test_slow_sender_keeps_its_wait_in_the_queue_while_others_fill_the_link():
+    node = Node(1000)
+    node.allowances.start_wait(KEY, node.now_ms, has_asked=True)
+    node.run_until(15_000, 0, FULL_RATE)
+    node.allowances.finish_wait(KEY, node.now_ms)
+    node.run_until(DEADLINE_MS + 13_000, 1000, FULL_RATE)
+    assert node.allowances.get_stamp_ms(KEY, node.now_ms) == DEADLINE_MS
+    assert node.allowances.get_stamp_ms(KEY, node.now_ms + 1100) > DEADLINE_MS
+
+
+@pytest.mark.parametrize("is_cut", [True, False], ids=["cut", "stopped-log"])
+def test_delayed_upload_is_pending_until_the_log_shows_whether_its_node_was_cut_off(is_cut):
+    (node := Node(SEND_BY_MS)).run_until(DEADLINE_MS + 3000, FULL_RATE // 20, FULL_RATE)
+    cut_ms = node.now_ms
+    node.run_until(cut_ms + 2000)
+    node.run_until(cut_ms + 16_000, has_log=False)
+    assert node.allowances.list_pending_uploads() == [KEY]
+    if is_cut:
+        node.allowances.record_cut(cut_ms, node.now_ms)
+    node.run_until(node.now_ms + 1000)
+    assert bool(node.allowances.list_pending_uploads()) is is_cut
+    assert node.finish_upload() is is_cut
+
+
+@pytest.mark.parametrize("other_rate", [FULL_RATE, 0], ids=["full-link", "idle-link"])
+def test_delayed_upload_that_ends_before_its_node_has_the_log_again_gets_the_cut(other_rate):
+    """A paused node's kernel receives it, or its connection recovers before that to the log."""
+    (node := Node(SEND_BY_MS)).run_until(DEADLINE_MS + 3000, FULL_RATE // 20, other_rate)
+    cut_ms, is_delayed = node.now_ms, other_rate > 0
+    node.run_until(cut_ms + 2000)
+    node.run_until(cut_ms + 10_000, has_log=False)
+    for _ in range(2):  # a later gap must not replace that of the cut
+        node.run_until(node.now_ms + 100, 1000, has_log=False)
+        node.run_until(node.now_ms + 1200, has_log=False)
+    assert not node.finish_upload()
+    assert bool(node.allowances.list_pending_uploads()) is is_delayed
+    node.allowances.record_cut(cut_ms, node.now_ms)
+    assert (node.allowances.get_stamp_ms(KEY, node.now_ms) == DEADLINE_MS) is is_delayed

@@ -20,6 +20,7 @@ from hearthline.storage.start_proofs import StartProofs
 from hearthline.validator.sums import list_sum_nodes
 from tests.storage.test_allowances import DEADLINE_MS, KEY, Node
 from tests.storage.test_copysets import build_config, reveal_at
+from tests.storage.test_start_proofs import REVEAL
 from tests.support.storage_cluster import run_cluster, wait_until
 
 NAMES = [f"{site}{index}" for index in range(6) for site in "abc"]
@@ -212,5 +213,5 @@ def test_referral_of_one_node_counts_at_another_for_the_same_key(key, expected_m
 
     proof = create_proofs("a0", None).issue_referral(key, DEADLINE_MS - 1000)
     receiver = Node(DEADLINE_MS - 600)
-    create_proofs("a1", receiver.allowances).redeem_proof(KEY, proof)
+    create_proofs("a1", receiver.allowances).redeem_proof(REVEAL, proof)
     assert receiver.find_expiry_ms(1000) == expected_ms

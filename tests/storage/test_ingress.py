@@ -8,6 +8,7 @@ import pytest
 
 from hearthline.protocol.parameters import Parameters
 from hearthline.storage.ingress import Ingress
+from tests.storage.test_allowances import DEADLINE_MS, SEND_BY_MS, Node
 
 BYTES_PER_S = 100_000_000
 SIZE = 40_000_000  # 0.4 s
@@ -100,3 +101,25 @@ async def test_each_concurrent_request_waits_for_one_predecessor():
         for chunks in await asyncio.gather(*(start_upload() for _ in range(20))):
             await chunks.aclose()
     assert len(awaited_bodies) == len(set(awaited_bodies)) == 19
+
+
+async def test_request_that_replaces_a_queued_one_runs_on_the_clock():
+    async def read_body(headers):
+        content = Mock(readany=asyncio.Future, total_bytes=0)
+        request = Mock(headers=headers, raw_headers=[], content=content)
+        await anext(ingress.read_reveal(request, KEY, SIZE))
+
+    node = Node(SEND_BY_MS)
+    async with create_ingress(1000, 0) as ingress:
+        ingress._heartbeats.planner.allowances, ingress._queue._limit = node.allowances, 0
+        ingress.get_arrival_ms = lambda request: node.now_ms
+        queued = asyncio.create_task(read_body({"Expect": "100-continue"}))
+        await asyncio.sleep(0)
+        assert node.allowances.has_allowance(KEY)
+        newer = asyncio.create_task(read_body({}))
+        await asyncio.sleep(0)
+        queued.cancel()
+        await asyncio.sleep(0)
+        node.run_until(DEADLINE_MS + 60_000)
+        assert not node.allowances.list_pending_uploads() and not node.finish_upload()
+        newer.cancel()

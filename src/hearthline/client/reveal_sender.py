@@ -30,7 +30,7 @@ REPORTS_CONTENT_TYPE = "application/x-ndjson"
 
 _REPORT_INTERVAL_SHARE = 0.5  # of the least probe interval
 _MAX_ONE_FLIGHT_SIZE = 2**17  # such an update arrives as soon as a request for its turn would
-MAX_TRACE_LENGTH = 16
+_MAX_TRACE_LENGTH = 16
 _SERVER_TIMING_PATTERN = re.compile(r"(\w{1,20});dur=([0-9]{1,9})")
 
 
@@ -129,7 +129,7 @@ class RevealSender(ABC):
         """Return the time between two probes, which is also the timeout of each."""
 
     def _record_event(self, name: str, event: str) -> None:
-        if len(self.trace) < MAX_TRACE_LENGTH:
+        if len(self.trace) < _MAX_TRACE_LENGTH:
             self.trace.append(f"{1000 * (time.monotonic() - self._start_s):.0f} {name} {event}")
 
     def _has_allowance(self, transfer: Transfer, max_age_s: float = ABANDON_TIMEOUT_S) -> bool:

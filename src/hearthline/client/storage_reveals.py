@@ -18,7 +18,7 @@ from hearthline.client.failover import (
     cancel_task,
 )
 from hearthline.client.retries import compute_backoff_s
-from hearthline.client.reveal_sender import MAX_TRACE_LENGTH, ReferralError, RevealSender, Transfer
+from hearthline.client.reveal_sender import ReferralError, RevealSender, Transfer
 from hearthline.client.storage_transport import StorageTransport
 from hearthline.client.timing import compute_timeout_scale
 from hearthline.protocol.arithmetic.tensors import Buffer
@@ -72,7 +72,7 @@ class RevealUpload(RevealSender):
             or transport.health.sort_nodes(transport.placement.rank_nodes(message.body.digest))
         )
         self._transfers: dict[asyncio.Task[Signed[Receipt]], Transfer] = {}
-        self._history = deque[Transfer](maxlen=MAX_TRACE_LENGTH)  # they may have a stamp or a proof
+        self._history: list[Transfer] = []  # they may have a stamp or a proof
         self._transfer_count = self._corruption_count = 0
         self._connection_error_count = self._disconnected_count = 0
         self._comparisons: set[str | None] = set()  # their causes: a node without the log, or None
@@ -134,9 +134,13 @@ class RevealUpload(RevealSender):
         query = self._build_query(transfer.name)
         may_resume = any(item.name == transfer.name and item.sent_size for item in self._history)
         if transfer.start_s <= self._deadline_s or "start_proof" in query:
-            self._history.append(transfer)
+            self._history = [*filter(self._may_have_credit, self._history), transfer]
         task = asyncio.create_task(self._run_transfer(transfer, urlencode(query), may_resume))
         self._transfers[task] = transfer
+
+    def _may_have_credit(self, transfer: Transfer) -> bool:
+        is_running = any(other is transfer for other in self._transfers.values())
+        return is_running or bool(transfer.sent_size or transfer.start_proof)
 
     async def _run_transfer(
         self, transfer: Transfer, query: str, may_resume: bool

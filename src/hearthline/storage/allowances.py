@@ -54,6 +54,7 @@ class _Clock:
     wait_start_ms: int | None = None  # while the node makes it wait
     arrival_ms: int | None = None  # of the last byte
     delay_ms: float = 0.0  # for which the clock has stopped at this node
+    link_ms: float = 0.0  # the part of that on a full link
     moved_ms: int = 0  # lost on a failed node
     has_moved: bool = False  # each node credits one move, so that no sender can go in circles
     claimed_ms: int = 0  # the same, until that failure is confirmed or refuted
@@ -62,6 +63,11 @@ class _Clock:
     idle_ms: float = 0.0  # since `advanced_ms`, without the time of a full link
     gap_ms: Interval = (0, 0)  # its latest long time without a byte
     stall_ms: float = 0.0  # of this process, since `advanced_ms`
+
+    @property
+    def is_delayed(self) -> bool:
+        """Whether it has an allowance that the retry margin does not cover."""
+        return self.delay_ms + self.moved_ms >= MIN_DELAY_MS
 
 
 class UploadAllowances:
@@ -78,6 +84,7 @@ class UploadAllowances:
         self._parameters = Parameters()
         self._now_ms = self._deadline_ms = self._grace_ms = self._sealed_number = 0
         self._has_log = True
+        self._log_ms = 0  # the time of the latest tick with the log
         self._ms_per_byte = 0.0  # that an upload earns, by the latest tick with a full link
 
     @property
@@ -161,7 +168,10 @@ class UploadAllowances:
         self.finish_wait(key, arrival_ms)
         self._check_idle_time(clock, arrival_ms)
         self.link.record_bytes(new_size * (clock.is_checked or not self._has_log))
-        if arrival_ms - clock.advanced_ms > MIN_DELAY_MS:
+        # The first gap that ends without the log may be a cut, which is credited later.
+        if arrival_ms - clock.advanced_ms > MIN_DELAY_MS and (
+            self._has_log or clock.gap_ms[1] <= self._log_ms
+        ):
             clock.gap_ms = (clock.advanced_ms, arrival_ms)
         clock.size, clock.advanced_ms = size, max(clock.advanced_ms, arrival_ms)
         clock.earned_ms += new_size * self._ms_per_byte
@@ -169,11 +179,19 @@ class UploadAllowances:
         self._settle_time(clock)
 
     def record_cut(self, start_ms: int, end_ms: int) -> None:
-        """Credit a cut of this node from a running log to the uploads that stopped with it."""
-        for clock in self._open_clocks.values():
+        """Credit a cut or pause of this node, while the log ran, to uploads that stopped with it.
+
+        A delayed upload may have been in a retransmission backoff, and may have ended since.
+        """
+        for key, clock in self._clocks.items():
             has_resumed = clock.gap_ms[1] > start_ms
             first_ms, last_ms = clock.gap_ms if has_resumed else (clock.advanced_ms, end_ms)
-            if abs(first_ms - start_ms) <= MIN_DELAY_MS and clock.wait_start_ms is None:
+            backoff_ms = min(clock.link_ms, self._parameters.storage_timeout_ms)
+            if (
+                (key in self._open_clocks or (has_resumed and clock.is_delayed))
+                and -MIN_DELAY_MS - backoff_ms <= first_ms - start_ms <= MIN_DELAY_MS
+                and clock.wait_start_ms is None
+            ):
                 clock.delay_ms += max(0, min(last_ms, end_ms) - max(first_ms, start_ms))
 
     def claim_start(self, key: UploadKey, start: UploadStart) -> bool:
@@ -239,7 +257,7 @@ class UploadAllowances:
         """Account for the time since the previous tick."""
         elapsed_ms, self._now_ms = max(0, now_ms - self._now_ms), now_ms
         self._deadline_ms, self._grace_ms, self._parameters = deadline_ms, tick.grace_ms, parameters
-        self._has_log = tick.has_log
+        self._has_log, self._log_ms = tick.has_log, now_ms if tick.has_log else self._log_ms
         clocks = [clock for clock in self._open_clocks.values() if clock.wait_start_ms is None]
         recent_ms = now_ms - parameters.storage_timeout_ms
         advancing_count = sum(clock.size > 0 and clock.advanced_ms > recent_ms for clock in clocks)
@@ -256,7 +274,8 @@ class UploadAllowances:
             silent_ms = min(running_ms, max(0, now_ms - clock.advanced_ms))
             stall_ms = max(0, silent_ms - _MAX_TICK_GAP_MS)
             clock.stall_ms += stall_ms
-            clock.idle_ms += max(0, silent_ms - stall_ms - full_ms)
+            if not self._may_be_cut(clock):
+                clock.idle_ms += max(0, silent_ms - stall_ms - full_ms)
             clock.unearned_ms += min(full_ms, running_ms - stall_ms)
             if (earlier_ms := full_ms - elapsed_ms) > 0:
                 own_ms = now_ms - clock.start_ms - clock.delay_ms - clock.unearned_ms
@@ -272,7 +291,11 @@ class UploadAllowances:
         return [
             key
             for key, clock in self._clocks.items()
-            if clock.claimed_ms or (key in self._open_clocks and self._is_pending(clock))
+            if clock.claimed_ms
+            or (
+                (key in self._open_clocks or self._may_await_credit(clock))
+                and self._is_pending(clock)
+            )
         ]
 
     def finish_upload(self, key: UploadKey, arrival_ms: int) -> None:
@@ -285,13 +308,14 @@ class UploadAllowances:
         if arrival_ms <= self._deadline_ms or not (clock := self._clocks.get(key)):
             return arrival_ms
         # One that was absent for most of the link's full time did not need the rest either.
-        delay_ms = clock.delay_ms * (clock.unearned_ms <= 2 * clock.delay_ms)
+        delay_ms = clock.delay_ms - clock.link_ms * (clock.unearned_ms > 2 * clock.delay_ms)
         is_allowed = arrival_ms <= self._compute_expiry_ms(clock, delay_ms)
         return self._deadline_ms if is_allowed else arrival_ms
 
     def _settle_time(self, clock: _Clock) -> None:
         settled_ms = min(clock.earned_ms, clock.unearned_ms)
         clock.delay_ms += settled_ms
+        clock.link_ms += settled_ms
         clock.unearned_ms -= settled_ms
         clock.earned_ms = min(clock.earned_ms - settled_ms, _MAX_TICK_GAP_MS)
 
@@ -302,6 +326,13 @@ class UploadAllowances:
     def _get_earnable_ms(self, clock: _Clock) -> float:
         """Return the time of a full link for which the remaining bytes could still account."""
         return min(clock.unearned_ms, (clock.total_size - clock.size) * self._ms_per_byte)
+
+    def _may_await_credit(self, clock: _Clock) -> bool:
+        return self._may_be_cut(clock) and (clock.arrival_ms or 0) > self._log_ms
+
+    def _may_be_cut(self, clock: _Clock) -> bool:
+        """Return whether only the log can tell if a delayed upload has stopped by its own doing."""
+        return not self._has_log and clock.is_delayed
 
     def _compute_expiry_ms(self, clock: _Clock, delay_ms: float) -> float:
         """Half of the retry margin is for a connection on a full link, or for a move."""
@@ -316,7 +347,8 @@ class UploadAllowances:
 
     def _is_pending(self, clock: _Clock) -> bool:
         delay_ms = self._get_delay_ms(clock, self._now_ms) + self._get_earnable_ms(clock)
-        return self._now_ms <= self._compute_expiry_ms(clock, delay_ms)
+        time_ms = min(clock.advanced_ms, self._log_ms) if self._may_be_cut(clock) else self._now_ms
+        return time_ms <= self._compute_expiry_ms(clock, delay_ms)
 
     def _is_idle(self, clock: _Clock) -> bool:
         """One that a link has delayed may be in a retransmission backoff of that length.
@@ -334,4 +366,4 @@ class UploadAllowances:
         """An allowance cannot be spent idle: after the deadline, that restarts the clock."""
         if time_ms > self._deadline_ms and self._is_idle(clock):
             clock.start_ms, clock.delay_ms, clock.unearned_ms = time_ms, 0.0, 0.0
-            clock.moved_ms = clock.claimed_ms = 0
+            clock.link_ms = clock.moved_ms = clock.claimed_ms = 0

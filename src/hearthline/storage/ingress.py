@@ -171,9 +171,12 @@ class Ingress:
         """Yield the `size` bytes of a body of the upload `key`, which start at `offset`."""
         self._bodies.add(body := _Body(request, size))
         self._latest_bodies[key], allowances = body, self._heartbeats.planner.allowances
+        allowances.cancel_wait(key)  # that of a request which this one replaces
         try:
             async with self._admit_body(request, key):
                 async for chunk in read_chunks(request, size):
+                    if self._latest_bodies.get(key) is not body:
+                        return
                     self._update_rate(len(chunk))
                     self.reveal_size += len(chunk)
                     body.remaining_size -= len(chunk)

@@ -188,7 +188,7 @@ class RevealReceiver:
         receipt_text, offset = request.headers.get(RECEIPT_HEADER, ""), query.offset
         has_receipt = cache(partial(self._context.is_commit_receipt, receipt_text, message))
         upload = self._incomplete.open_upload(message, offset, start_ms)
-        self._proofs.redeem_proof(upload.key, query.start_proof)
+        self._proofs.redeem_proof(message, query.start_proof)
         request[SERVER_TIMING] = upload.timer.stages_ms
         precheck.add_done_callback(drop_if_decided)
         self._unchecked_limit.record_bytes(precheck, upload.file.size)

@@ -1,7 +1,7 @@
 """Lets an upload that moves from a failed or a lagging node keep the time at which it began.
 
-The first node signs that time with the round's secret. The next checks that it has failed, unless
-it has itself referred the worker.
+The first node signs that time with the round's secret. The next checks that it has failed or has
+the whole update in time, unless it has itself referred the worker.
 """
 
 import asyncio
@@ -10,10 +10,12 @@ import re
 
 from hearthline.client.failover import REQUEST_ERRORS
 from hearthline.client.reveal_sender import UploadState
-from hearthline.protocol.crypto import encode_tagged
+from hearthline.protocol.crypto import Signed, encode_tagged
+from hearthline.protocol.messages import Reveal
 from hearthline.storage.allowances import UploadKey, UploadStart
 from hearthline.storage.context import NodeContext
 from hearthline.storage.heartbeat import HeartbeatLogger
+from hearthline.storage.orphans import fetch_stamps_ms, get_reveal_key
 from hearthline.storage.reachability import NODE_STATE_PATH
 from hearthline.timing import NODE_TIMEOUT_S
 
@@ -44,15 +46,16 @@ class StartProofs:
         mac = self._compute_mac(key, start, name)
         return mac and f"{start.start_ms}.{start.issued_ms}.{mac}.{name}"
 
-    def redeem_proof(self, key: UploadKey, proof: str) -> None:
-        """Credit the open upload `key` with its lost time. An invalid `proof` has no effect."""
+    def redeem_proof(self, message: Signed[Reveal], proof: str) -> None:
+        """Credit the upload of `message` with its lost time. An invalid `proof` has no effect."""
+        key = get_reveal_key(message)
         if match := _PROOF_PATTERN.fullmatch(proof):
             start, name = UploadStart(int(match[1]), int(match[2])), match[4]
             is_valid = hmac.compare_digest(match[3], self._compute_mac(key, start, name))
             if is_valid and name == _REFERRAL:
                 self._allowances.credit_referral(key, start)
             elif is_valid and self._allowances.claim_start(key, start):
-                self._context.start_task(self._decide_claim(key, name, start.issued_ms))
+                self._context.start_task(self._decide_claim(message, name, start.issued_ms))
 
     def _compute_mac(self, key: UploadKey, start: UploadStart, name: str) -> str:
         if not (seeds := self._context.get_seeds(key[0])):
@@ -60,8 +63,13 @@ class StartProofs:
         data = encode_tagged("upload-start", *key, *start, name)
         return hmac.new(seeds.checksum.encode(), data, "sha256").hexdigest()
 
-    async def _decide_claim(self, key: UploadKey, name: str, issued_ms: int) -> None:
-        self._allowances.decide_claim(key, await self._has_node_failed(name, issued_ms))
+    async def _decide_claim(self, message: Signed[Reveal], name: str, issued_ms: int) -> None:
+        """A timely stamp counts at once: its node may restart before this upload can borrow it."""
+        has_failed, stamps_ms = await asyncio.gather(
+            self._has_node_failed(name, issued_ms), fetch_stamps_ms(self._context, message, [name])
+        )
+        is_timely = any(ms <= self._context.status.reveal_deadline_ms for ms in stamps_ms)
+        self._allowances.decide_claim(get_reveal_key(message), has_failed or is_timely)
 
     async def _has_node_failed(self, name: str, since_ms: int) -> bool:
         peers = self._context.peers
