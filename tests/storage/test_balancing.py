@@ -114,6 +114,7 @@ def test_silent_node_is_avoided_near_the_deadline_before_it_is_down(remaining_s,
     assert lags == StorageLags({"a1": 700}, {"b0": 1200})
     (balancer := create_balancer({}, remaining_s)).record_lags(lags)
     assert any(balancer._context.peers.health.get_rank("b0")) is is_suspected
+    assert ("b0" in balancer.lagging_names) is is_suspected
 
 
 @pytest.mark.parametrize(("others_ms", "expected"), [(300, ["b0"]), (2000, [])])

@@ -62,10 +62,12 @@ class LoadBalancer:
         peaks_s = {name: self._get_peak_s(name) for name in lags.backlogs_ms}
         limit_s = self._compute_limit_s(statistics.median_low(peaks_s.values() or [0.0]))
         names = [name for name, peak_s in peaks_s.items() if peak_s > limit_s]
-        self.lagging_names = sorted(names, key=peaks_s.__getitem__)[-_MAX_LAGGING_COUNT:]
+        names.sort(key=peaks_s.__getitem__)
         for name, silence_ms in lags.silences_ms.items():
             if name != self._context.name and silence_ms > 1000 * self._compute_margin_s():
                 self._context.peers.health.suspect_node(name)
+                names.append(name)
+        self.lagging_names = names[-_MAX_LAGGING_COUNT:]
 
     async def add_header(self, request: web.Request, response: web.StreamResponse) -> None:
         """Name the lagging nodes in `response`, since only storage nodes send heartbeats."""
