@@ -113,7 +113,7 @@ async def test_node_whose_relay_stalls_refuses_a_poll_and_reports_no_backlog(tmp
         sender = means.MeanSender(context, BlobRelay(context), AsyncMock())
         monitor, digest = sender.backlog_monitor, context.status.mean.digest
         monitor._list_peers = lambda: {"peer"}
-        monkeypatch.setattr(means, "_count_unacknowledged_bytes", lambda transport: 0)
+        monkeypatch.setattr(means, "count_unacknowledged_bytes", lambda transport: 0)
         with pytest.raises(RefusedError, match="other nodes send the mean sooner"):
             await sender.send_mean(Mock(), 1, 600, False)
         assert monitor.build_report(digest) == BacklogReport(None)

@@ -5,7 +5,9 @@ from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from hearthline.storage import timing
+from hearthline.protocol.arithmetic.tensors import build_mean_header
+from hearthline.storage import timing, transfers
+from hearthline.storage.reads import BlobSender
 from hearthline.storage.replication import Replicator
 from hearthline.storage.store import BlobKind, Location
 from hearthline.storage.transfers import TransferKind, TransferQueue
@@ -50,6 +52,29 @@ async def test_newer_copies_overtake_a_mean_only_until_finality(is_final):
         wait_for_slot(TransferKind.COPY, 2), wait_for_slot(TransferKind.PREFETCH, 0)
     )
     assert kinds[0] is (TransferKind.PREFETCH if is_final else TransferKind.COPY)
+
+
+@pytest.mark.parametrize("is_child_silent", [False, True])
+async def test_means_wait_until_a_child_has_acknowledged_its_relay_or_a_timeout(
+    monkeypatch, is_child_silent
+):
+    monkeypatch.setattr(timing, "RELAY_PRIORITY_S", 0.2 if is_child_silent else 600)
+    monkeypatch.setattr(transfers, "count_unacknowledged_bytes", count := Mock(return_value=1))
+    context = Mock(is_build_awaited=False)
+    context.spec.value_count = 10**6
+    context.store.get_cached_bytes.return_value = bytes(build_mean_header(context.spec)[1])
+    queue = TransferQueue(context, Mock(reveal_size=0))
+    sender = BlobSender(context, queue, Mock(), Mock(), None)
+    sender.send_chunks = AsyncMock()
+    await sender.send_blob(Mock(headers={}), "digest", None, TransferKind.READ)
+    assert queue._may_start(TransferKind.PREFETCH)  # only a peer has this priority
+    context.status.mean = "a later mean"
+    await sender.send_blob(Mock(headers={}), "digest", None, TransferKind.COPY)
+    prefetch = asyncio.create_task(queue._wait_for_slot(TransferKind.PREFETCH, 0, 0, None))
+    if not is_child_silent:
+        assert await is_pending(prefetch)
+        count.return_value = 0
+    await asyncio.wait_for(prefetch, 60)
 
 
 async def test_node_awaits_its_own_build_of_a_candidate_but_no_later_one(monkeypatch):

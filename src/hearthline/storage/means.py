@@ -2,9 +2,6 @@
 
 import asyncio
 import contextlib
-import fcntl
-import sys
-import termios
 from collections.abc import AsyncGenerator
 from functools import partial
 
@@ -27,7 +24,7 @@ from hearthline.storage.mean_backlog import BacklogMonitor, Delivery
 from hearthline.storage.reads import BlobSender
 from hearthline.storage.relay import BlobRelay
 from hearthline.storage.store import BlobKind, Location
-from hearthline.storage.transfers import TransferKind
+from hearthline.storage.transfers import TransferKind, count_unacknowledged_bytes
 from hearthline.timing import NODE_TIMEOUT_S
 
 MAX_MEAN_REQUESTS = 8192  # and at most a quarter of RLIMIT_NOFILE
@@ -97,7 +94,7 @@ class MeanSender:
                     delivery.written_size += len(chunk)
                     yield chunk
 
-        delivery = Delivery(partial(_count_unacknowledged_bytes, transport), reject_worker)
+        delivery = Delivery(partial(count_unacknowledged_bytes, transport), reject_worker)
         try:
             async with asyncio.timeout_at(end_s) as scope:
                 with self.backlog_monitor.track_delivery(mean.digest, delivery):
@@ -137,14 +134,3 @@ class MeanSender:
                     parser.parse_chunk(bytes(chunk))
                     await file.drain()
             return await store.add_file(file, location)
-
-
-def _count_unacknowledged_bytes(transport: asyncio.Transport | None) -> int | None:
-    """Return None if `transport` is closed. A socket's buffer can hold a whole mean."""
-    if transport is None or transport.is_closing():
-        return None
-    size = transport.get_write_buffer_size()
-    with contextlib.suppress(OSError):  # only Linux has this count for sockets
-        descriptor = transport.get_extra_info("socket").fileno()
-        size += int.from_bytes(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
-    return size

@@ -12,7 +12,7 @@ from blake3 import blake3
 
 from hearthline.client.storage import MAX_ITEMS_SIZE, ItemsRequest
 from hearthline.client.storage_transport import CHUNK_SIZE, read_file, split_buffer
-from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
 from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.genesis import BlobRef
@@ -78,7 +78,12 @@ class BlobSender:
         blob = BlobRef(digest, size) if end - offset == size else None
         if blob is None:  # no digest covers a range
             response.headers["Cache-Control"] = "no-store"
-        return await self.send_chunks(request, response, read_range, range(offset, end), kind, blob)
+        is_relay = kind is TransferKind.COPY and size == build_mean_header(self._context.spec)[1]
+        with (
+            self._transfers.track_relay(request.transport) if is_relay else contextlib.nullcontext()
+        ):
+            offsets = range(offset, end)
+            return await self.send_chunks(request, response, read_range, offsets, kind, blob)
 
     async def send_items(
         self, request: web.Request, digest: Digest, items: ItemsRequest

@@ -8,10 +8,13 @@ A response never waits for another one's client: while all buffers are in use, i
 
 import asyncio
 import contextlib
+import fcntl
 import heapq
 import itertools
+import sys
+import termios
 import time
-from collections.abc import AsyncGenerator, Callable
+from collections.abc import AsyncGenerator, Callable, Iterator
 from dataclasses import dataclass
 from enum import Enum
 from typing import NamedTuple, TypeVar
@@ -20,6 +23,7 @@ from aiohttp import web
 
 from hearthline.client.storage_transport import CHUNK_SIZE
 from hearthline.protocol.arithmetic.tensors import Buffer
+from hearthline.protocol.genesis import BlobRef
 from hearthline.service.http_protocol import SMALL_WRITE_SIZE
 from hearthline.service.timing import BODY_TIMEOUT_S
 from hearthline.storage import timing
@@ -94,6 +98,21 @@ class TransferQueue:
         self._reveal_size = self._skipped_count = 0
         self._is_scheduled = False
         self._timer: asyncio.TimerHandle | None = None
+        self._relays: dict[asyncio.Transport | None, bool] = {}  # True until all is written
+        self._relay_end: tuple[BlobRef | None, float] = (None, 0.0)  # of the wait for that mean's
+
+    @contextlib.contextmanager
+    def track_relay(self, transport: asyncio.Transport | None) -> Iterator[None]:
+        """Hold prefetches back until the peer at `transport` has what the block writes.
+
+        Its whole subtree waits for it, and among 200 prefetches it would get 1/200 of the link.
+        """
+        self._relays[transport] = True
+        try:
+            yield
+        finally:
+            self._relays[transport] = False
+            self._remove_finished_relays()
 
     def read_chunks(self, request: web.Request, size: int) -> AsyncGenerator[bytes, None]:
         """Yield the `size` bytes of a body that is not a reveal."""
@@ -197,8 +216,19 @@ class TransferQueue:
         return self._slots[kind][0].start_s + (TransferKind.READ if is_read else kind).value
 
     def _may_start(self, kind: TransferKind) -> bool:
-        is_busy = time.monotonic() < self._link_free_s or self._context.is_build_awaited
-        return not (kind is TransferKind.PREFETCH and self._context.status.mean and is_busy)
+        if kind is not TransferKind.PREFETCH or not (mean := self._context.status.mean):
+            return True
+        now_s = time.monotonic()
+        if mean != self._relay_end[0]:
+            self._relay_end = mean, now_s + timing.RELAY_PRIORITY_S
+        self._remove_finished_relays()
+        is_relaying = self._relays and now_s < self._relay_end[1]
+        return not (is_relaying or now_s < self._link_free_s or self._context.is_build_awaited)
+
+    def _remove_finished_relays(self) -> None:
+        for transport, is_writing in list(self._relays.items()):
+            if not (is_writing or count_unacknowledged_bytes(transport)):
+                del self._relays[transport]
 
     def _acquire_buffer(self, number: int, response: PacedResponse) -> bool:
         """Take a free buffer, or that of a response that has held it for `BODY_TIMEOUT_S`."""
@@ -211,3 +241,14 @@ class TransferQueue:
             oldest.abort_connection()
         self._responses[number] = (now_s, response)
         return True
+
+
+def count_unacknowledged_bytes(transport: asyncio.Transport | None) -> int | None:
+    """Return None if `transport` is closed. A socket's buffer can hold a whole mean."""
+    if transport is None or transport.is_closing():
+        return None
+    size = transport.get_write_buffer_size()
+    with contextlib.suppress(OSError):  # only Linux has this count for sockets
+        descriptor = transport.get_extra_info("socket").fileno()
+        size += int.from_bytes(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(4)), sys.byteorder)
+    return size
