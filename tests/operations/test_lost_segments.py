@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from hearthline.model.standard_library import list_pool_files
 from hearthline.operations import add_data
 from hearthline.pool.held_out import read_held_out_tokens
-from hearthline.pool.segments import read_segment_records, write_segment_record
+from hearthline.pool.segments import detect_lost_records, read_segment_records, write_segment_record
 from hearthline.protocol.errors import HearthlineError, RefusedError
 from tests.support.corpus import generate_texts, write_json_lines
 from tests.support.operations import call_pool, destroy_log_archive, invoke_json, wait_for_storage
@@ -177,3 +177,13 @@ def test_lost_additions_that_are_combined_reuse_no_disclosed_text(
     assert 0 < len(batches) - counts[-1] == min(result["future_skip_count"], len(batches) // 2)
     batches = batches[len(batches) - counts[-1] :]
     assert batches and not disclosed_rows & set().union(*batches)
+
+
+def test_backup_from_a_copy_does_not_vouch_for_its_records(nodes, tmp_path):
+    ignore = shutil.ignore_patterns("nodes", "logs")
+    paths = [shutil.copytree(nodes.pool.path, tmp_path / name, ignore=ignore) for name in "ab"]
+    invoke_json("pool", "backup", paths[0], tmp_path / "backup-0")
+    invoke_json("pool", "backup", nodes.pool.path, tmp_path / "backup-1")
+    invoke_json("pool", "add-data", paths[1], *FILES[15:60])
+    invoke_json("pool", "backup", paths[1], tmp_path / "backup-2")
+    assert list(map(detect_lost_records, [nodes.pool.path, *paths])) == [False, True, False]

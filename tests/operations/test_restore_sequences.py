@@ -31,6 +31,7 @@ from hearthline.pool.segments import (
     SegmentRecord,
     find_segment_record,
     mark_lost_withdrawals,
+    stamp_data_source,
     write_segment_record,
 )
 from hearthline.pool.settlement_files import find_last_settlement_file, read_settlement_files
@@ -77,6 +78,7 @@ def create_old_pool(path, version, claimed_amount=0):
     genesis = replace(genesis, stakes=stakes, data=segment)
     (path / "genesis.json").write_bytes(world.encode_genesis(genesis))
     write_segment_record(path, SegmentRecord(segment, b"", 0, (), ""))
+    stamp_data_source(path)
     pool, simulation = PoolDirectory(path), create_pool(4)
     machine = simulation.machine = StateMachine(pool.genesis_json, SECRET)
     simulation.secret = SECRET

@@ -20,7 +20,7 @@ from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
 from hearthline.pool.keys import encode_key, load_key
 from hearthline.pool.object_store import ObjectStoreConfig
-from hearthline.pool.segments import detect_lost_records, stamp_own_directory
+from hearthline.pool.segments import detect_lost_records, stamp_data_source, stamp_own_directory
 from hearthline.pool.settlement_files import read_settlement_files
 from hearthline.protocol import entries
 from hearthline.protocol.crypto import get_public_key
@@ -155,7 +155,8 @@ async def test_marker_of_lost_records_reaches_a_new_directory(cluster, tmp_path)
     assert detect_lost_records(path)
     await run_command("pool", "apply", path)
     await restore_new_directory(cluster, tmp_path / "new")
-    stamp_own_directory(tmp_path / "new")  # as a backup does
+    stamp_data_source(tmp_path / "new")
+    stamp_own_directory(tmp_path / "new")  # as an addition and a backup do
     assert detect_lost_records(tmp_path / "new")
 
 

@@ -14,6 +14,7 @@ from hearthline.pool.segments import (
     adopt_logged_segments,
     detect_lost_records,
     find_segment_record,
+    stamp_data_source,
     stamp_own_directory,
     write_segment_record,
 )
@@ -124,9 +125,11 @@ def restore_large_segment(**history):
 
 def test_restore_without_the_records_of_lost_jobs_scores_on_no_earlier_text(tmp_path):
     (own_path := tmp_path / "own").mkdir()
+    stamp_data_source(own_path)
     stamp_own_directory(own_path)
     copy_path = shutil.copytree(own_path, tmp_path / "copy")
     assert [detect_lost_records(path) for path in (own_path, copy_path, tmp_path)] == [0, 1, 1]
+    stamp_data_source(copy_path)
     stamp_own_directory(copy_path)
     assert detect_lost_records(copy_path)  # also in the next restore
     assert restore_large_segment(may_lack_records=True) == 10**6

@@ -31,6 +31,7 @@ from hearthline.pool.segments import (
     mark_segment_withdrawn,
     mark_segments_logged,
     read_segment_records,
+    stamp_data_source,
     write_segment_record,
 )
 from hearthline.protocol.crypto import Digest
@@ -377,6 +378,7 @@ async def upload_segment(
         await asyncio.to_thread(check_stored_file, path)
     # A restore must know every segment whose text can be public.
     await archive_directory(connection, pool, get_record_path(pool.path, segment))
+    stamp_data_source(pool.path)
     await connection.coordinator.upload_held_out(held_out_path)
     await connection.storage.upload_public_file(training_path)
     return replace(segment, row_tree=await _publish_row_tree(connection, pool, job, segment))

@@ -36,6 +36,7 @@ from hearthline.pool.config import PoolConfig, write_config
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import fill_empty_directory, write_atomically, write_to_store
 from hearthline.pool.keys import load_or_create_key
+from hearthline.pool.segments import stamp_data_source
 from hearthline.pool.training_set import sample_training_rows
 from hearthline.protocol.arithmetic.tensors import encode_model, encode_tokens
 from hearthline.protocol.committees.sizes import fit_committee_size
@@ -140,6 +141,7 @@ def create_pool(
             ),
         )
         write_config(path / layout.CONFIG_FILE, replace(config, parameters=parameters))
+        stamp_data_source(path)
         write_atomically(path / layout.UNSTARTED_FILE, b"")
         write_atomically(path / layout.GENESIS_FILE, msgspec.json.encode(genesis))
     return PoolDirectory(path)

@@ -43,6 +43,7 @@ from hearthline.pool.config_editing import (
 )
 from hearthline.pool.directory import PoolDirectory
 from hearthline.pool.files import write_atomically
+from hearthline.pool.segments import stamp_data_source
 from hearthline.pool.toml_file import read_table
 from hearthline.protocol.entries import (
     SetParameters,
@@ -87,6 +88,7 @@ async def upgrade_pool(
     """
     coordinator = connection.coordinator
     status = await coordinator.get_status()
+    stamp_data_source(pool.path)  # earlier releases did not
     if status.protocol_version == PROTOCOL_VERSION:
         changes = await apply_assignments(connection, pool, assignments)
         await archive_directory(connection, pool)

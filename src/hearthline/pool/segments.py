@@ -18,6 +18,7 @@ from hearthline.protocol.crypto import Digest
 from hearthline.protocol.errors import HearthlineError
 from hearthline.protocol.genesis import DataSegment
 
+_DATA_SOURCE_FILE = "data-source"
 _OWN_DIRECTORY_FILE = "own-directory"
 _LOST_RECORDS_FILE = "may-lack-records"
 
@@ -145,9 +146,19 @@ def _list_shared_roots(records: Sequence[SegmentRecord]) -> set[Digest]:
     }
 
 
+def stamp_data_source(pool_path: Path) -> None:
+    """Record that the operator has added data or a job from `pool_path`, and not from a copy."""
+    _stamp_file(pool_path / _DATA_SOURCE_FILE)
+
+
 def stamp_own_directory(pool_path: Path) -> None:
-    """Record that the operator adds data and jobs from `pool_path`, and not from a copy of it."""
-    (path := pool_path / _OWN_DIRECTORY_FILE).touch()
+    """Record that the operator still uses `pool_path`, unless it is only a copy for backups."""
+    if DirectoryStamp(pool_path / _DATA_SOURCE_FILE).is_valid:
+        _stamp_file(pool_path / _OWN_DIRECTORY_FILE)
+
+
+def _stamp_file(path: Path) -> None:
+    path.touch()
     DirectoryStamp(path).mark_valid()
 
 
