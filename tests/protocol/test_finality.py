@@ -145,7 +145,7 @@ def test_signatures_that_are_checked_on_threads_keep_their_order():
 )
 def test_operator_entry_after_the_preparation_has_the_same_effect(diluted_log, build_entry):
     *batches, last = diluted_log.log
-    entry, results = build_entry(diluted_log.machine), []
+    results = []
     for is_prepared in (False, True):
         machine = StateMachine(diluted_log.genesis_json, diluted_log.secret)
         for batch in batches:
@@ -153,7 +153,9 @@ def test_operator_entry_after_the_preparation_has_the_same_effect(diluted_log, b
         list(machine.prepare_finality() if is_prepared else ())
         assert (machine._finality_cache.postings is not None) == is_prepared
         advance_time(machine, machine.time_ms + 40_000)  # the round is then overdue
-        batch = replace(last, time_ms=machine.time_ms, entries=[entry, *last.entries])
+        batch = replace(
+            last, time_ms=machine.time_ms, entries=[build_entry(machine), *last.entries]
+        )
         result = machine.apply_batch(batch)
         assert result.record and not isinstance(result.outcomes[0], Refusal)
         results.append((result.record, machine.get_checkpoint()))
