@@ -57,6 +57,7 @@ The other entries follow, by the protocol version for which they were written. L
 - [Bounding the delay of silent validators](silent-validators.md)
 - [Further jobs on one ledger](jobs.md)
 - [One pass over a reveal](one-pass-storage.md)
+- [A storage node that stops at one core](storage-gil.md)
 - [Packing updates](packed-updates.md)
 - [A storage node that lags](lagging-storage-nodes.md)
 - [Joining with a token](joining.md)
