@@ -79,7 +79,7 @@ def compute_step_losses(steps: list[int], part_losses: list[int]) -> tuple[tuple
     )
 
 
-class _StepVote(Vote):
+class StepVote(Vote):
     """Tells each assignee the index of its seat."""
 
     def publish_assignment(self, validator: int) -> None:
@@ -151,4 +151,4 @@ class StepSearch:
                 penalty=Penalty.NONE,
             )
             order = context.draws.iterate_loss_voters(len(self.votes))
-            self.votes.append(open_majority_vote(registry, order, vote_spec, _StepVote))
+            self.votes.append(open_majority_vote(registry, order, vote_spec, StepVote))
