@@ -8,6 +8,7 @@ from aiohttp import web
 from msgspec.structs import replace
 
 from hearthline.client.coordinator import Outcome
+from hearthline.client.retries import SYSTEM_RANDOM
 from hearthline.client.wire import (
     ARCHIVED_PATH,
     MAX_ENTRIES_PER_REQUEST,
@@ -41,6 +42,8 @@ from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.messages import Commit, Receipt, Reveal
 from hearthline.protocol.records import RoundRecord, StorageKeys
 from hearthline.service.relay import LongPollQuery
+
+_MAX_INFORMED_NODE_COUNT = 256  # per heartbeat interval; each gets the lags of all nodes
 
 Entries = Annotated[
     list[StorageEntry | OperatorEntry], msgspec.Meta(max_length=MAX_ENTRIES_PER_REQUEST)
@@ -104,8 +107,10 @@ async def append_entries(
     )
     if message and isinstance(last := message[-1], HeartbeatEntry) and last.backlog_ms:
         machine = coordinator.replica.machine
-        lags = machine.pool.storage_health.describe_lags(machine.parameters.storage_timeout_ms)
-        outcomes[-1] = replace(outcomes[-1], storage_lags=lags)
+        health = machine.pool.storage_health
+        if SYSTEM_RANDOM.random() * len(health.nodes) < _MAX_INFORMED_NODE_COUNT:
+            lags = health.describe_lags(machine.parameters.storage_timeout_ms)
+            outcomes[-1] = replace(outcomes[-1], storage_lags=lags)
     return outcomes
 
 

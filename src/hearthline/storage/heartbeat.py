@@ -141,5 +141,5 @@ class HeartbeatLogger:
         self._logged_s = time.monotonic()
         self._log_id = outcome.log_id if self._log_id is None else self._log_id
         self.planner.process_acknowledgement(heartbeat, *outcome.log_time_ms)
-        if self.balancer:
+        if self.balancer and (outcome.storage_lags or not heartbeat.entry.backlog_ms):
             self.balancer.record_lags(outcome.storage_lags or StorageLags({}, {}))
