@@ -40,7 +40,8 @@ async def test_only_prefetches_yield_and_only_to_an_awaited_build():
 
 @pytest.mark.parametrize("is_final", [False, True])
 async def test_newer_copies_overtake_a_mean_only_until_finality(is_final):
-    context = Mock(is_build_awaited=False, status=Mock(mean=None if is_final else "mean"))
+    context = Mock(is_build_awaited=False, compute_transfer_s=lambda size: 0)
+    context.status.mean = None if is_final else Mock()
     queue = TransferQueue(context, Mock(reveal_size=0, needs_whole_link=lambda: False))
     kinds = []
 
@@ -60,7 +61,7 @@ async def test_means_wait_until_a_child_has_acknowledged_its_relay_or_a_timeout(
 ):
     monkeypatch.setattr(timing, "RELAY_PRIORITY_S", 0.2 if is_child_silent else 600)
     monkeypatch.setattr(transfers, "count_unacknowledged_bytes", count := Mock(return_value=1))
-    context = Mock(is_build_awaited=False)
+    context = Mock(is_build_awaited=False, compute_transfer_s=lambda size: 0)
     context.spec.value_count = 10**6
     context.store.get_cached_bytes.return_value = bytes(build_mean_header(context.spec)[1])
     queue = TransferQueue(context, Mock(reveal_size=0))
@@ -68,7 +69,7 @@ async def test_means_wait_until_a_child_has_acknowledged_its_relay_or_a_timeout(
     sender.send_chunks = AsyncMock()
     await sender.send_blob(Mock(headers={}), "digest", None, TransferKind.READ)
     assert queue._may_start(TransferKind.PREFETCH)  # only a peer has this priority
-    context.status.mean = "a later mean"
+    context.status.mean = Mock()  # a later one
     await sender.send_blob(Mock(headers={}), "digest", None, TransferKind.COPY)
     prefetch = asyncio.create_task(queue._wait_for_slot(TransferKind.PREFETCH, 0, 0, None))
     if not is_child_silent:

@@ -15,7 +15,7 @@ BACKLOG_DECAY_S = 3.0  # time constant of a peak; several times the age of a pee
 DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
 
 # Means
-RELAY_PRIORITY_S = 0.4  # for which workers wait for the children in the relay tree, at most
+RELAY_PRIORITY_S = 0.4  # for which workers wait for the children of a relay, beyond their transfers
 MEAN_BACKLOG_INTERVAL_S = 0.125  # between the samples of the backlog
 MEAN_RATE_SAMPLE_S = 0.35  # of sending, before which TCP's slow start distorts the rate
 MEAN_MOVE_S = 0.8  # for a worker's handshake, mean and result at an idle node of another site

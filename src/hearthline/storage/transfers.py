@@ -39,6 +39,7 @@ MAX_ACTIVE_RESPONSES = 256  # each holds a chunk in memory until its socket has 
 _SLOTS_PER_ITERATION = 4  # of the event loop
 _MAX_SKIPPED_ITERATIONS = 3  # while reveals are read; then one slot follows
 _FAIR_BYTES_PER_S = 10_000_000  # a transfer that is faster falls behind newer ones
+_RELAY_TRANSFER_COUNT = 4  # for the two children of a large mean, at half of the declared rate
 _PREFETCH_LINK_SHARE = 0.9  # the remainder keeps queues short for the messages that end the round
 
 
@@ -220,7 +221,8 @@ class TransferQueue:
             return True
         now_s = time.monotonic()
         if mean != self._relay_end[0]:
-            self._relay_end = mean, now_s + timing.RELAY_PRIORITY_S
+            relay_s = _RELAY_TRANSFER_COUNT * self._context.compute_transfer_s(mean.size)
+            self._relay_end = mean, now_s + timing.RELAY_PRIORITY_S + relay_s
         self._remove_finished_relays()
         is_relaying = self._relays and now_s < self._relay_end[1]
         return not (is_relaying or now_s < self._link_free_s or self._context.is_build_awaited)
