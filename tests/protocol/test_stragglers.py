@@ -8,6 +8,7 @@ from devtools.simulation import world
 from devtools.simulation.timing import Timing
 from hearthline.protocol.committees.entries import CloseWave, SumEntry
 from hearthline.protocol.committees.grace import Progress
+from hearthline.protocol.entries import HeartbeatEntry
 from hearthline.protocol.records import Phase
 from tests.support.committees import finish_round, predict_draws, run_until
 from tests.support.simulation import (
@@ -62,6 +63,19 @@ def test_nearly_complete_wave_with_range_sums_closes_at_the_deadline(unrevealed_
     assert len(machine.pool.storage_health.get_undrained_nodes(deadline_ms)) > 10
     assert bool(machine.committees.merge.levels[1]) == is_closed
     assert finish_round(pool).header.reveal_count == len(WORKERS) - unrevealed_count
+
+
+def test_complete_wave_that_closes_before_the_seal_has_the_assignees_of_a_last_wave():
+    pool = VettedPool(20, build_parameters(early_close_ms=0, **MANY_SUMS))
+    machine = pool.machine
+    pool.start_round(WORKERS)
+    deadline_ms = machine.get_status().reveal_deadline_ms
+    pool.is_entry_lost = lambda entry: isinstance(entry, CloseWave)
+    run_until(pool, lambda: machine.time_ms > deadline_ms - 1000)
+    pool.is_entry_lost = lambda entry: isinstance(entry, CloseWave | HeartbeatEntry)
+    run_until(pool, lambda: machine.time_ms > deadline_ms)
+    assert machine.phase is Phase.REVEAL and machine.get_status().reveal_count == len(WORKERS)
+    assert {item.draw_count for item in machine.committees.merge.levels[1]} == {4}
 
 
 def test_instant_reports_leave_a_small_wave_the_whole_duration_of_its_reference():

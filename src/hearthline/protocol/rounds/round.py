@@ -375,11 +375,10 @@ class Round:
             if len(draining) > len(storage.nodes) // STRAGGLER_DIVISOR and not is_due:
                 return
             self._draining_count = len(draining)
-        elif 0 < len(draining) <= self._draining_count // STRAGGLER_DIVISOR:
-            self._draining_count = len(draining)
-            self.committees.close_wave()
-        self.committees.reveal_stage = RevealStage.DRAINING  # the mean and step wait for the seal
-        if not draining:
+            # The new stage closes the wave. The mean and the step wait for the seal.
+            self.committees.reveal_stage = RevealStage.DRAINING
+        elif len(draining) <= self._draining_count // STRAGGLER_DIVISOR:
+            self._draining_count = len(draining) or self._draining_count
             self.committees.close_wave()
 
     def _is_large_wave_nearly_complete(self) -> bool:
