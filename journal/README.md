@@ -181,6 +181,7 @@ The code that these entries name is in commit 2b7f596 or earlier.
 - [Running many nodes on one machine](local-processes.md)
 - [The cost of measuring one update](model-pass-speed.md)
 - [Delivering the model](model-delivery.md)
+- [Slow homes, and a worker's cost of the mean](slow-homes.md)
 - [Open file limit](open-file-limit.md)
 - [Keeping the coordinators' pool clocks together](pool-clock.md)
 - [Agreeing with PEFT on which layers an adapter has](peft.md)
