@@ -25,10 +25,11 @@ def build_period(last_round):
         ({}, [0, 0]),
         ({f"{KEY}/3": 100}, [0, 0]),
         ({f"{KEY}/2": 100, f"{KEY}/3": 100}, [0, 100]),
+        ({f"{KEY}/1": 100}, [100, 0]),
         ({KEY: 150}, [50, 100]),
         ({KEY: 30, f"{KEY}/2": 100}, [30, 100]),
     ],
-    ids=["all vested", "later round", "own round", "shared", "both"],
+    ids=["all vested", "later round", "own round", "first round", "shared", "both"],
 )
 def test_pay_that_vested_before_the_upgrade_funds_no_refund(amounts, expected):
     accounts = {key: PendingAccount(Tranche(item, 1, 1, [])) for key, item in amounts.items()}

@@ -113,16 +113,23 @@ def _add_vested_amounts(
     pending_amounts: Mapping[PublicKey, int],
     separate_amounts: Mapping[PublicKey, Mapping[int, int]],
 ) -> None:
-    """Count as vested what no pending pay can be of. A shared account has the latest awards."""
-    used_amounts: Counter[PublicKey] = Counter()  # of the shared accounts
-    for period in reversed(periods):
+    """Count as vested what no pending pay can be of. Each pending unit counts for one period.
+
+    A separate account counts for the first that ends after its round, a shared one for the latest.
+    """
+    used_amounts: Counter[PublicKey] = Counter()
+    for period in sorted(periods, key=lambda item: item.last_round):
         for key, claim in period.claims.items():
             amounts = separate_amounts.get(key, {})
             amount = sum(item for number, item in amounts.items() if number <= period.last_round)
-            amount = max(0, claim.amount - amount)
-            shared_amount = pending_amounts.get(key, 0) - sum(amounts.values()) - used_amounts[key]
-            used_amounts[key] += (part := min(amount, shared_amount))
-            period.claims[key] = replace(claim, vested_amount=amount - part)
+            used_amounts[key] += (part := min(claim.amount, amount - used_amounts[key]))
+            period.claims[key] = replace(claim, vested_amount=claim.amount - part)
+    used_amounts.clear()
+    for period in reversed(periods):
+        for key, claim in period.claims.items():
+            amount = pending_amounts.get(key, 0) - sum(separate_amounts.get(key, {}).values())
+            used_amounts[key] += (part := min(claim.vested_amount, amount - used_amounts[key]))
+            period.claims[key] = replace(claim, vested_amount=claim.vested_amount - part)
 
 
 def _upgrade_claim_period(period: ClaimPeriod) -> DilutedPeriod:
