@@ -68,6 +68,8 @@ The other entries follow, by the protocol version for which they were written. L
 - [From the last vote to the workers' results](after-the-last-vote.md)
 - [The later runs on many machines](scale-runs.md)
 - [After the seal: rooflines, lost sums and late polls](after-the-seal.md)
+- [The dependent steps from the deadline to the results](deadline-to-results.md)
+- [Validators that are known to be gone](avoided-validators.md)
 - [The step vote, and the validators' work around finality](step-vote-speed.md)
 - [A small pool on a real task](small-pool.md)
 

@@ -1,10 +1,11 @@
 """Previews, which are not copied: each holder of an update can derive its preview."""
 
+from hearthline.client.storage import StorageClient
 from hearthline.protocol.arithmetic.preview_codec import encode_preview
 from hearthline.protocol.arithmetic.previews import PreviewFormat
 from hearthline.protocol.arithmetic.tensors import decode_update
 from hearthline.protocol.crypto import compute_digest
-from hearthline.protocol.genesis import BlobRef
+from hearthline.protocol.genesis import BlobRef, StorageNode
 from tests.support.storage_cluster import run_cluster
 
 
@@ -33,3 +34,16 @@ async def test_replica_derives_the_preview_of_a_failed_receiver(tmp_path):
         assert cluster.list_holders(preview) == {"storage-0"}
         cluster.processes.kill_node("storage-0")
         assert await cluster.client.fetch_preview(preview) == expected
+
+
+async def test_preview_of_a_lagging_receiver_is_read_from_its_next_holder(monkeypatch):
+    async def stream_blob(self, attempt, *_):
+        yield attempt.name.encode()
+
+    monkeypatch.setattr(StorageClient, "_stream_blob", stream_blob)
+    preview, names = BlobRef("0" * 64, 1, ("c", "b", "a")), []
+    for lagging_names in ([], ["c"]):
+        monkeypatch.setattr(StorageClient, "lagging_names", lagging_names)
+        client = StorageClient(StorageNode(name, "") for name in "abc")
+        names.append(await client.fetch_preview(preview))
+    assert names == [b"c", b"b"]

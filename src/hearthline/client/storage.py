@@ -155,7 +155,9 @@ class StorageClient(StorageTransport):
             async with contextlib.aclosing(self._stream_blob(attempt, blob, None, {})) as chunks:
                 return await collect_chunks(chunks)
 
-        first_names = blob.holders[:1] if blob.size <= MAX_SMALL_PREVIEW_SIZE else ()
+        # The last reveals are those of a lagging node. All their readers choose one substitute.
+        holders = sorted(blob.holders, key=self.lagging_names.__contains__)
+        first_names = holders[:1] if blob.size <= MAX_SMALL_PREVIEW_SIZE else []
         names = self.health.sort_nodes([*first_names, *self.sort_by_distance(blob.holders)])
         policy = FailoverPolicy(STALL_TIMEOUT_S, skips_not_found=True)
         operation = FailoverOperation(names, run_attempt, policy, self.health)
