@@ -18,7 +18,7 @@ In the storm, the transfer and the log are therefore larger than the passes.
 
 | Change | Gain by itself |
 |---|---|
-| The relay's roots warm six connections to each other, instead of one. A root that also joins the sums was using its only warm connection for a sum. | Expected: 0.35-0.7 s, from the two transfers above. The cause is inferred from the code and their times. |
+| The relay's roots warm six connections to each other, instead of one. A root that also joins the sums was using its only warm connection for a sum. | Expected: 0.35-0.7 s, from the two transfers above. The cause is inferred from the code and their times; the sender's link also carried its workers' means. |
 | A pool with more than `jury_size` validators divides the batch into four parts, also if its votes then overlap. A validator runs its tasks in the order of its seats. | Real processes: 5.2, 5.3, 5.5 s instead of 5.8, 6.7, 5.9. Nothing from 328 validators on. |
 | An executor merges a step's adapter once, instead of once per job of 512 tokens. | In one process, 339 ms instead of 382 for half a batch, and 90 instead of 94 for an eighth. |
 | The next opening waits until storage can have sent the mean, for at most 3 s. So do validators' replays, evaluation and release of memory. | Not measured by itself. It moves 35 MB of downloads per machine, and the audits, out of the delivery. |
@@ -69,6 +69,6 @@ A pass over 2,048 tokens takes 110-135 ms here, of which oneDNN's products have 
 |---|---|---|
 | The slice, for 142 screened updates | 8.4 ms each, of which products are 70% | Packed weights gain 5%, and one product per update instead of `bmm` nothing. |
 | The event loop, for 450 previews and 50 updates | 2.1 s, spread over TLS and HTTP | A faster loop [gains 6-14% of it](previews.md). |
-| Bytes | 2.17 times the updates' size | A folded preview of a quarter of the size would save a sixth, but doubles its error, which then exceeds that of the held-out batches. |
+| Bytes | 2.17 times the updates' size | A folded preview of a quarter of the size would save a sixth, but doubles its error, which then exceeds that of the held-out batches in early rounds. |
 
 Fewer readers per update would undo the committees' bound against colluders.
