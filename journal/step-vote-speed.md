@@ -19,12 +19,12 @@ In the storm, the transfer and the log are therefore larger than the passes.
 | Change | Gain by itself |
 |---|---|
 | The relay's roots warm six connections to each other, instead of one. A root that also joins the sums was using its only warm connection for a sum. | Expected: 0.35-0.7 s, from the two transfers above. The cause is inferred from the code and their times; the sender's link also carried its workers' means. |
-| A pool with more than `jury_size` validators divides the batch into four parts, also if its votes then overlap. A validator runs its tasks in the order of its seats. | Real processes: 5.2, 5.3, 5.5 s instead of 5.8, 6.7, 5.9. Nothing from 328 validators on. |
+| A pool with more than `jury_size` validators divides the batch into four parts, also if its votes then overlap. A validator runs its tasks in the order of its seats. | Real processes: 5.2, 5.3, 5.5 and 5.7, 6.3, 5.4 s, instead of 5.8, 6.7, 5.9 and 6.9, 6.0, 7.0. Nothing from 328 validators on. |
 | An executor merges a step's adapter once, instead of once per job of 512 tokens. | In one process, 339 ms instead of 382 for half a batch, and 90 instead of 94 for an eighth. |
 | The next opening waits until storage can have sent the mean, for at most 3 s. So do validators' replays, evaluation and release of memory. | Not measured by itself. It moves 35 MB of downloads per machine, and the audits, out of the delivery. |
 | A validator freezes its heap after loading the model. | A full collection took 104 ms at each finality, for the model's modules alone. |
 
-The second row is from `bench` on four cores of a busy machine, with 16 validators, juries of 7 and three rounds per version. Its times are from the deadline to finality.
+The second row is from `bench` on four cores of a busy machine, with 16 validators, juries of 7 and two alternating runs of three rounds per version. Its times are from the deadline to finality.
 A first pair with 21 validators was inconclusive, at 6.5, 12.3 and 12.3 s against 10.0, 7.9 and 13.0: two of the new version's rounds were still scoring for 8 s.
 `benchmarks.validator_burst` could not resolve the third row beside other jobs: 675, 710 and 635 CPU ms for a whole batch, against 631, 734 and 687.
 
