@@ -54,6 +54,10 @@ The gain is confined to a saturated node. These CPU ms per reveal, medians of fi
 | 70 kB, nine reads | 7.7 | 8.2 | 8.8 |
 | 40 MB | 418 | 449 | 423 |
 
+`storage_burst --nodes 3 --workers 400 --early-workers 50 --burst-s 12 --readers 1 --voters 2 --processes 3`, whose clients share the five cores, shows no difference either.
+A node needed 8.1, 9.0 and 8.9 CPU seconds before, and 8.0, 8.3 and 9.0 with only this entry's changes. On the shared disk, two runs of the whole new version sealed after 1.6 and 0.3 s, against 0.03.
+In memory, all three versions sealed within 0.3 s.
+
 ## The receive window of a copy
 
 `python -m benchmarks.unequal_sites DIRECTORY --nodes 3 --quota 8 --workers 330 --burst-s 12 --readers 1 --trace-s=-100` has 80 ms between three nodes, Linux's default buffers and BBR.
