@@ -10,11 +10,11 @@ import pytest
 
 from hearthline.client.models import ModelFollower
 from hearthline.client.storage import StorageClient
-from hearthline.client.storage_transport import CHUNK_SIZE
+from hearthline.client.storage_transport import CHUNK_SIZE, split_buffer
 from hearthline.pool.config import build_local_config
 from hearthline.protocol.arithmetic import tensors
 from hearthline.protocol.crypto import compute_digest
-from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import BlobRef
 from hearthline.storage import means, node
 from hearthline.storage.context import NodeContext
@@ -303,3 +303,23 @@ async def test_relay_serves_the_mean_that_its_node_has_joined_while_a_pull_stall
             file.append(MEAN_DATA)
             await context.store.add_file(file, PERMANENT)
         assert b"".join([first_chunk, *[chunk async for chunk in chunks]]) == MEAN_DATA
+
+
+@pytest.mark.parametrize("is_substitute_working", [False, True])
+async def test_late_mean_is_also_read_from_the_substitute(tmp_path, is_substitute_working):
+    async with run_relaying_node(tmp_path, MEAN_DATA) as context, asyncio.timeout(60):
+        read_from_parent = context.peers.read_blob
+
+        async def read_blob(blob, consume_chunks, names):
+            if names != ["substitute"]:
+                return await read_from_parent(blob, consume_chunks, names)
+            if is_substitute_working:
+                return await consume_chunks(split_buffer(MEAN_DATA))
+            asyncio.get_running_loop().call_later(0.01, context.may_finish.set)
+            raise RefusedError(ErrorCode.UNAVAILABLE, "scripted")
+
+        context.peers.read_blob = read_blob
+        tree = {context.name: ["parent", "substitute"]}
+        context.peers.placement.build_relay_tree = lambda size: tree
+        await BlobRelay(context).cache_blob(mean := context.status.mean)
+        assert context.store.get_path(mean.digest).read_bytes() == MEAN_DATA

@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 from collections.abc import AsyncGenerator, AsyncIterator
 
+from hearthline.client.failover import cancel_task
 from hearthline.client.storage_transport import CHUNK_SIZE, read_file
 from hearthline.protocol.arithmetic.tensors import Buffer, build_mean_header
 from hearthline.protocol.crypto import Digest
@@ -18,6 +19,7 @@ from hearthline.service.logs import log_timing
 from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
 from hearthline.storage.store import BlobKind, Location
+from hearthline.storage.transfers import estimate_relay_s
 
 
 class _Pull:
@@ -122,7 +124,7 @@ class BlobRelay:
                         return
             parents = peers.placement.build_relay_tree(blob.size).get(context.name, [])
             times_ms = {"requested": context.coordinator.get_pool_time_ms()}
-            await peers.read_blob(blob, pull.append_chunks, parents)
+            await self._read_from_parents(pull, blob, parents)
             if pull.file.get_blob().digest != blob.digest:
                 raise RefusedError(ErrorCode.UNAVAILABLE, f"a source of {blob.digest} was corrupt")
             location = Location(BlobKind.RELAYED, context.status.round_number)
@@ -133,6 +135,26 @@ class BlobRelay:
             del self._pulls[blob.digest]
             pull.file.discard()
             pull.wake_readers()
+
+    async def _read_from_parents(self, pull: _Pull, blob: BlobRef, parents: list[str]) -> None:
+        """Also read a late mean from the parent's substitute: a starved parent is not silent."""
+        context = self._context
+
+        async def read_from_substitute() -> None:
+            await asyncio.sleep(timing.RELAY_HEDGE_S + estimate_relay_s(context, blob))
+            await context.peers.read_blob(blob, pull.append_chunks, parents[1:])
+
+        read = asyncio.create_task(context.peers.read_blob(blob, pull.append_chunks, parents))
+        tasks = [read]
+        if parents and blob.size == self._mean_size:
+            tasks.append(asyncio.create_task(read_from_substitute()))
+        try:
+            done, _ = await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+            if all(task.exception() for task in done):
+                await read
+        finally:
+            for task in tasks:
+                cancel_task(task)
 
     def _list_round_blobs(self, status: Status) -> list[BlobRef]:
         blobs = (status.mean, status.gradient, status.model, self._context.velocity)

@@ -15,6 +15,7 @@ BACKLOG_DECAY_S = 3.0  # time constant of a peak; several times the age of a pee
 DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
 
 # Means
+RELAY_HEDGE_S = 0.3  # beyond the transfers; exceeds a warm relay across sites
 RELAY_PRIORITY_S = 0.4  # for which workers wait for the children of a relay, beyond their transfers
 MEAN_BACKLOG_INTERVAL_S = 0.125  # between the samples of the backlog
 MEAN_RATE_SAMPLE_S = 0.35  # of sending, before which TCP's slow start distorts the rate

@@ -221,7 +221,7 @@ class TransferQueue:
             return True
         now_s = time.monotonic()
         if mean != self._relay_end[0]:
-            relay_s = _RELAY_TRANSFER_COUNT * self._context.compute_transfer_s(mean.size)
+            relay_s = estimate_relay_s(self._context, mean)
             self._relay_end = mean, now_s + timing.RELAY_PRIORITY_S + relay_s
         self._remove_finished_relays()
         is_relaying = self._relays and now_s < self._relay_end[1]
@@ -243,6 +243,11 @@ class TransferQueue:
             oldest.abort_connection()
         self._responses[number] = (now_s, response)
         return True
+
+
+def estimate_relay_s(context: NodeContext, mean: BlobRef) -> float:
+    """Return the time for which relaying `mean` occupies a parent's link."""
+    return _RELAY_TRANSFER_COUNT * context.compute_transfer_s(mean.size)
 
 
 def count_unacknowledged_bytes(transport: asyncio.Transport | None) -> int | None:
