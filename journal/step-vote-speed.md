@@ -32,6 +32,10 @@ A first pair with 21 validators was inconclusive, at 6.5, 12.3 and 12.3 s agains
 as a larger one always had. Its coordinators log up to 492 reports instead of 123. A high rank keeps fewer parts, since each task merges the adapter.
 Step 0 now starts on every validator of such a pool at once, so it competes harder with the last scores on a shared machine.
 
+**On real machines.** A second quarter at d9a98e98 had these changes among others, slower machines and a killed site, so it is no controlled comparison.
+The voters of step 0 had finished 1.1 s after the seal instead of 2.6. After finality, validators used 0.26 cores instead of 1.4. From the mean to finality took 3.4 s instead of 3.85.
+One site's relay root had 60% of its CPU time withheld, so a quarter of the voters got the mean only after 1.7-2.0 s. The only other root built the mean itself, so **the warm connections' gain is unconfirmed.**
+
 ## A model of the vote
 
 Seconds from the mean until the last vote closes, as the median of 40 draws. An evaluation takes 1.2 CPU seconds, and a machine's four validators share 2.5 cores.
