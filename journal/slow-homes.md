@@ -2,7 +2,7 @@
 
 **Problem.** In three rounds of a quarter of the storm (5f9651c1), 99% of the workers held the model 1.4, 6.0 and 4.5 s after finality, and half of them after 0.6 s.
 The two long tails came from one or two homes each. They were [probably receiving repairs](bugs/repairs-starve-the-mean.md), and few of their workers left.
-**Every gain below was measured on one shared machine, at a load average of 15-45.**
+**Each gain by itself was measured on one shared machine, at a load average of 15-45.**
 
 ## Where the time went without a fault
 
@@ -26,6 +26,11 @@ Nine nodes at half of their declared rate, 180 keys, and six rounds each in alte
 | Before | 1.91-3.39 | 2.87-4.56 | 13-71 |
 | Children first | 1.76-2.57 | 1.93-3.36 | 0 five times, and 19 |
 
+**A starved parent.** In a later round on real machines, a root had lost 60% of its processor. Four of its children got the mean after 1.5-1.8 s, and most other nodes within 0.5 s.
+A child left only a parent that was silent or far below the declared rate. It now also reads from the substitute after 0.3 s and four transfer times, which costs at most one more copy of the mean per node.
+With one of three roots held to 2% of a core, the last key of its children had the mean after 0.36, 3.35, 1.43, 3.37, 0.43 and 3.39 s before, and after 0.37-0.47 s now.
+With a slow link instead, three rounds each showed no difference beyond their noise.
+
 ## Leaving a slow home
 
 | Option | Assessment |
@@ -40,17 +45,19 @@ A node's backlog is its unacknowledged responses over its mean rate since the fi
 Above 1.25 times the peers' median plus 0.8 s, it refuses the responses that have not started, and resets those with the least progress. Workers then take their next node, as after any failure.
 It keeps eight started responses and all that are half done. A peer that is silent, lacks the mean or has no rate yet counts as infinitely slow, so doubt moves nobody.
 
-`benchmarks.model_delivery --nodes 6 --keys 180 --link-mb-s 20 --declared-mb-s 40 --voters 0 --vote-s 1.5`; seconds from the mean until the last key has the model, in three rounds of one run each:
+`benchmarks.model_delivery --nodes 6 --keys 180 --link-mb-s 20 --declared-mb-s 40 --voters 0 --vote-s 1.5`; seconds from the mean until the last key has the model, in three rounds of one run each, or two of two:
 
 | One of the six nodes | 5f9651c1 | All changes | Keys that moved |
 |---|---|---|---|
 | `--slow-link-mb-s 6` | 8.31, 9.26, 6.22 | 4.17, 3.48, 3.53 | 22, 21, 18 |
 | `--slow-cores 0.04` | 7.26, 9.78, 8.35 | 4.84, 4.82, 5.30 | 31, 29, 29 |
 | Equal nodes | 5.46, 4.81, 3.64 | 2.69, 3.40, 4.07 | 0, 25, 5 |
-| Four equal nodes, 56 keys, 20 MB | 7.97, 6.73 | 8.35, 8.07 | 0, 9 |
+| Four equal nodes, 56 keys, 20 MB | 8.09, 9.76, 9.60, 7.75 | 5.35, 3.89, 7.52, 5.27 | 2, 0, 0, 0 |
 
-**The large mean gained nothing, and may have lost.** The relay's priority did not yet grow with the size in that run.
+The large mean first gained nothing (8.35 and 8.07 s, against 7.97 and 6.73), until the relay's priority grew with its size. The table predates the substitute's read.
 Before the relay came first, one round with equal nodes moved 113 of 300 keys and took 3.75 s, against 2.50. A trace of another such round showed a node whose relay was late. That is how I found the previous section's fault.
+
+In that later round with a lost site, two of 16 homes sent 180 and 190 workers elsewhere, and no other sent any. 99% held the model 1.8 s after finality instead of 6.0, but repairs had also been postponed by then.
 
 ## A worker's CPU time
 
