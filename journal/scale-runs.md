@@ -162,3 +162,7 @@ which took 8.6-10.7, 34-37 and 25.5 s. It refuses the real size on these machine
 
 **Question.** Version 6 replaced the reveal path, and has never been timed. Where does a quarter of the storm spend its time now, without a fault, with a site's servers killed, and with a site cut off?
 Only machines with unequal processors, links of their own and delay between sites have shown that tail. 27 machines are the fewest that keep the storm's load per machine and eight hosts per site.
+
+## With the first changes
+
+**Question.** On one machine, load balancing removes the tail of a starved node. Does it on real machines, with a site killed or cut off, and what holds the time then? Two rounds of the quarter, with a commit window of 340 s.
