@@ -92,3 +92,19 @@ The last run overloaded its cores, so it proves neither failure nor success. A n
 The rest holds at 140 hosts of 16 nodes. All 747 copysets span three hosts and both sites, and take 20 ms to derive. The status names only down nodes, the list of nodes has 249 kB,
 and one pass of the four scans of their health takes 1.2 ms. A validator warms 747 connections and keeps further ones, so it now raises its limit of 1,024 open files.
 Left alone: a starting node notifies every other one, and the relay tree has 11 levels and ignores hosts.
+
+## The time after the deadline
+
+The formula was 25%, 45% and 84% too low on [release 0.5.0's runs](scale-runs.md#the-releases-design). It lacked two terms, and its term per worker stood in for both:
+
+- **Storage's backlog.** `plan` refused too few storage nodes, but printed the time of a pool with enough. It now drains the burst as it does for validators, on a node with 1.4 times the planned load.
+- **The step vote.** Its passes did not count at all, so a model with slow evaluations had no effect.
+
+| First client, s | Old formula | New | Runs that it was fitted to |
+|---|---|---|---|
+| A quarter of the storm | 5.4 | 7.0 | 6.7 and 9.7 |
+| `storm` | 6.9 | 6.4 | None; 0.5.0 took 8.6-10.7 |
+| `real-size` | 7.8 | 25.4 | 34-37, with 0.5.0's duplicate uploads |
+| `many-workers` | 14.8 | 31.4 | 25.5 with 0.5.0, whose queue was at the coordinators and not at storage |
+
+These constants were committed before the final runs of version 6, which are their test.

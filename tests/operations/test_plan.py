@@ -202,3 +202,20 @@ def test_plan_warns_of_two_sites_and_of_half_of_the_validators_in_one():
     assert "coordinators" in first and "200 of 400 validators" in second
     (warning,) = invoke_json("plan", "--site-validators=100", "--site-validators=200")["warnings"]
     assert warning.startswith("Losing site '2' would stop the pool: it has 200 of 400 validators")
+
+
+def test_time_after_the_deadline_includes_the_backlog_of_storage_and_the_step_vote():
+    def get_finalization_s(storage_count=None, validator_count=400, evaluation_time_ms=1000):
+        deployment = Deployment(
+            worker_count=4000,
+            validator_count=validator_count,
+            update_size=2_200_000,
+            storage_count=storage_count,
+            storage_core_count=1,
+            parameters=Parameters(evaluation_time_ms=evaluation_time_ms),
+        )
+        return compute_plan(deployment).finalization_s
+
+    assert get_finalization_s(10) > get_finalization_s(100) + 10
+    slow_s, fast_s = (get_finalization_s(100, 40, time_ms) for time_ms in (2000, 1000))
+    assert slow_s > fast_s + 2  # each of so few validators measures both steps

@@ -182,7 +182,8 @@ def compute_plan(deployment: Deployment) -> Plan:
 
     validator = ValidatorLoad(deployment, evidence, screened_count)
     storage = StorageLoad(deployment, validator)
-    finalization_s = validator.estimate_finalization_s()
+    vote_pass_count = max(len(procedure.step_candidates) * jury_share, 1 / MAX_STEP_PART_COUNT)
+    finalization_s = validator.estimate_finalization_s(storage.backlog_s, vote_pass_count)
     commit_window_ms = compute_extended_window_ms(spec, parameters, count, worker_count)
     round_s = (commit_window_ms + parameters.reveal_window_ms) / 1000 + finalization_s
     rounds_per_day = SECONDS_PER_DAY / round_s

@@ -144,15 +144,20 @@ class ValidatorLoad:
         self._link_backlog_s = compute_backlog_s(link_s, parameters)
         self._cpu_backlog_s = compute_backlog_s(self._pass_s + self.check_s, parameters)
 
-    def estimate_finalization_s(self) -> float:
-        """Return the seconds from the reveal deadline until a client holds the new model."""
+    def estimate_finalization_s(self, storage_backlog_s: float, vote_pass_count: float) -> float:
+        """Return the seconds from the reveal deadline until a client holds the new model.
+
+        Each voter evaluates `vote_pass_count` batches once the mean exists.
+        """
         parameters = self._deployment.parameters
         link_rate = min(parameters.validator_bytes_per_s, parameters.storage_bytes_per_s)
         transfer_s = _FINAL_TRANSFER_COUNT * self._deployment.update_size / link_rate
         steps_s = (
             rates.FINALIZATION_S + self._deployment.worker_count / rates.FINALIZED_WORKERS_PER_S
         )
-        return steps_s + max(self._link_backlog_s, self._cpu_backlog_s) + transfer_s
+        vote_s = rates.SLOW_VOTER_FACTOR * vote_pass_count * parameters.evaluation_time_ms / 1000
+        backlog_s = max(storage_backlog_s, self._link_backlog_s, self._cpu_backlog_s)
+        return steps_s + backlog_s + transfer_s + vote_s
 
     def plan_machines(self) -> RolePlan:
         """Return what a validator needs. Its model passes count as one core."""
@@ -232,6 +237,7 @@ class StorageLoad:
                 deployment.storage_disk_bytes_per_s / 1e6,
             ),
         }
+        busy_machine_count = max(load / limit for load, limit in self._loads.values())
         if (disk_size := deployment.storage_disk_size) and self.retained_size:
             self._loads["--storage-disk-tb"] = (
                 factor * self.retained_size / 1e12,
@@ -240,6 +246,8 @@ class StorageLoad:
         counts = {name: math.ceil(load / limit) for name, (load, limit) in self._loads.items()}
         self.required_counts = {"replica_count": parameters.replica_count} | counts
         self.machine_count = deployment.storage_count or max(self.required_counts.values())
+        peak_load = rates.SLOWEST_NODE_FACTOR * busy_machine_count / self.machine_count
+        self.backlog_s = compute_backlog_s(peak_load / peak_share, parameters)
         busy_core_count = min(self._cores / self.machine_count, deployment.storage_core_count)
         self.process_count = self.machine_count * math.ceil(busy_core_count)
 

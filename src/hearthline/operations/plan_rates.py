@@ -39,5 +39,7 @@ COORDINATOR_BYTES_PER_REVEAL = 32_000  # those of a whole round, so an upper bou
 COORDINATOR_DISK_BYTES_PER_UPDATE = 2200  # in coordinator.db, after a run with --work-directory
 
 # hearthline bench with 4,850 to 100,000 workers, in three sites 80 ms apart (journal/scale-runs.md)
-FINALIZATION_S = 4.8  # of dependent steps after the reveal deadline
-FINALIZED_WORKERS_PER_S = 10_000  # their reports, sums and results lengthen those steps
+FINALIZATION_S = 3.8  # of dependent steps after the reveal deadline
+FINALIZED_WORKERS_PER_S = 50_000  # their reports, sums and results lengthen those steps
+SLOWEST_NODE_FACTOR = 1.4  # the load of the storage node that sets the seal, over the planned one
+SLOW_VOTER_FACTOR = 1.5  # the time of the voter that completes a majority, over the declared one
