@@ -63,6 +63,24 @@ def test_seal_lets_the_delayed_upload_of_a_failed_node_move(failure_ms, is_resta
     assert wait_ms == pytest.approx(60_000 if is_moved else 2 * FAILOVER_MS, abs=TICK_MS)
 
 
+@pytest.mark.parametrize(
+    ("delayed_keys", "expected_ms"),
+    [((), 2 * FAILOVER_MS), ((WORKER, UNREVEALED_WORKER), 2 * FAILOVER_MS), ((WORKER,), 2000)],
+)
+def test_seal_waits_for_a_failed_node_only_while_a_named_key_lacks_its_reveal(
+    delayed_keys, expected_ms
+):
+    failure_ms = DEADLINE_MS - 1000
+
+    def build_entry(name, now_ms):
+        entry = HeartbeatEntry(name, now_ms, sent_ms=now_ms, has_delayed_reveals=True)
+        is_up = now_ms <= failure_ms
+        return replace(entry, delayed_keys=delayed_keys) if is_up else StorageStopped(name, now_ms)
+
+    wait_ms = DEADLINE_MS + measure_seal_ms(build_entry) - failure_ms
+    assert wait_ms == pytest.approx(expected_ms, abs=TICK_MS)
+
+
 def test_seal_waits_for_a_node_that_accepted_no_connection_only_before_the_deadline():
     def build_entry(name, now_ms):
         if DEADLINE_MS - 9000 < now_ms < DEADLINE_MS + 2500:

@@ -4,7 +4,7 @@ import pytest
 
 from hearthline.protocol.records import Phase
 from hearthline.protocol.rounds.outages import merge_intervals
-from hearthline.storage.closing import MAX_PENDING_KEYS
+from hearthline.storage.closing import MAX_DELAYED_KEYS, MAX_PENDING_KEYS
 from tests.support.scripted_node import ScriptedNode
 
 DEADLINE_MS = 100_000
@@ -170,3 +170,27 @@ def test_worker_shows_that_a_node_is_reachable_only_if_a_peer_answers_too(
         if has_peer and node.planner.needs_peer_answer:
             node.planner.record_peer_answer(node.now_ms * has_peer_worker)
     assert is_deadline_affected(node) is is_reported
+
+
+@pytest.mark.parametrize(
+    ("lead_ms", "extra_count", "expected"),
+    [
+        (2000, 0, ("delayed", "early-complete", "early-open")),
+        (2000, MAX_DELAYED_KEYS, ()),
+        (5000, 0, ()),
+    ],
+)
+def test_node_with_delayed_reveals_names_them_and_the_uploads_from_before_send_by(
+    lead_ms, extra_count, expected
+):
+    node = ScriptedNode(DEADLINE_MS - lead_ms, Phase.REVEAL, DEADLINE_MS)
+    planner, now_ms = node.planner, node.now_ms
+    starts_ms = dict.fromkeys(("early-open", "early-complete"), DEADLINE_MS - 5000)
+    starts_ms |= dict.fromkeys(("delayed", "open", "complete"), DEADLINE_MS - 4999)
+    for key, start_ms in starts_ms.items():
+        planner.allowances.open_upload((1, key), 100, start_ms)
+    arrivals_ms = {"delayed": now_ms - 1000, "early-complete": now_ms, "complete": now_ms}
+    for key, arrival_ms in (arrivals_ms | dict.fromkeys(range(extra_count), 0)).items():
+        planner.reveal_arrivals_ms[1, str(key)] = arrival_ms
+    entry = node.acknowledge_heartbeat()
+    assert entry.has_delayed_reveals and entry.delayed_keys == expected

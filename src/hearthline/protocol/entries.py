@@ -84,6 +84,8 @@ class HeartbeatEntry(LogEntry, frozen=True, omit_defaults=True):
     has_delayed_uploads: bool = False  # that may end past the deadline, or copies on a full link
     has_delayed_reveals: bool = False  # complete, timely ones that it has not logged for long
     backlog_ms: Count = 0  # after the commits: the recent wait for a first copy; no rule uses it
+    # If not empty, the only keys that need time past the deadline if the node fails now.
+    delayed_keys: tuple[PublicKey, ...] = ()
 
 
 class SlowLinksEntry(LogEntry, frozen=True):

@@ -6,6 +6,7 @@ argument in pool time. See journal/upload-clocks.md.
 """
 
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 from typing import NamedTuple
 
@@ -242,6 +243,15 @@ class UploadAllowances:
         is_delayed = self._get_delay_ms(clock, self._now_ms) + clock.moved_ms >= MIN_DELAY_MS
         is_delayed |= self.link.is_full or clock.wait_start_ms is not None or self._grace_ms > 0
         return is_delayed and self._is_pending(clock) and not self._is_idle(clock)
+
+    def list_early_uploads(self, complete_keys: Iterable[UploadKey], end_ms: int) -> set[UploadKey]:
+        """Return the open uploads and `complete_keys` that began by `end_ms`, at any node."""
+        return {
+            key
+            for key in (*self._open_clocks, *complete_keys)
+            if not (clock := self._clocks.get(key))
+            or clock.start_ms - max(clock.moved_ms, clock.claimed_ms) <= end_ms
+        }
 
     def has_delayed_uploads(self) -> bool:
         """Return whether an incomplete upload may end well past the deadline."""

@@ -8,6 +8,8 @@ import sys
 from collections.abc import Hashable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.entries import HeartbeatEntry, Interval
 from hearthline.protocol.parameters import Parameters
@@ -25,6 +27,7 @@ TICK_INTERVAL_MS = 100  # the longest time between two ticks of an idle process
 MAX_PENDING_KEYS = 1024  # in one heartbeat; with more, a node closes the deadline later
 # A longer list is not repeated in every heartbeat: that would delay the reveals in it.
 MAX_REPEATED_KEYS = 16
+MAX_DELAYED_KEYS = 32  # in one heartbeat; with more, its node's failure costs the seal a timeout
 
 _MAX_INTERRUPTIONS = 64  # the latest ones are kept while the log is down
 _MIN_BUSY_CPU_SHARE = 0.1  # a stalled process that used less of one core was paused or starved
@@ -186,6 +189,8 @@ class HeartbeatPlanner:
             self.allowances.has_delayed_uploads() or (is_delayed and self.allowances.link.is_full),
             is_delayed,
         )
+        if is_delayed and not entry.has_delayed_uploads:
+            entry = replace(entry, delayed_keys=self._list_delayed_keys(tick))
         return Heartbeat(entry, self._busy_ms, self._loss_count)
 
     def process_acknowledgement(self, heartbeat: Heartbeat, pool_ms: int, uptime_ms: int) -> None:
@@ -225,6 +230,22 @@ class HeartbeatPlanner:
         else:
             for start_ms, end_ms in silences:
                 self._add_interruption(start_ms + compute_heartbeat_lag_ms(parameters), end_ms)
+
+    def _list_delayed_keys(self, tick: Tick) -> tuple[PublicKey, ...]:
+        """Return the keys that the seal must wait for if this node fails, or none for any key.
+
+        Those are the delayed reveals, and all uploads that began by send-by.
+        """
+        parameters, arrivals_ms = tick.parameters, self.reveal_arrivals_ms
+        margin_ms = compute_retry_margin_ms(parameters, parameters.reveal_window_ms)
+        send_by_ms = tick.deadline_ms - margin_ms
+        read_ms = min(tick.pool_ms, tick.read_until_ms)
+        if tick.phase is not Phase.REVEAL or read_ms <= send_by_ms + MIN_DELAY_MS:
+            return ()  # such an upload may still arrive
+        end_ms = min(tick.pool_ms - MIN_DELAY_MS, tick.deadline_ms)
+        keys = {key for key, arrival_ms in arrivals_ms.items() if arrival_ms <= end_ms}
+        keys |= self.allowances.list_early_uploads(arrivals_ms, send_by_ms)
+        return tuple(sorted(key for _, key in keys)) if len(keys) <= MAX_DELAYED_KEYS else ()
 
     def _note_worker(self, time_ms: int) -> None:
         if self._is_log_missed(time_ms):

@@ -1,5 +1,8 @@
 """The reveals that storage nodes delay, and the time that their workers get if a node fails."""
 
+from collections.abc import Container
+
+from hearthline.protocol.crypto import PublicKey
 from hearthline.protocol.entries import HeartbeatEntry
 from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.rounds.storage_health import StorageHealth
@@ -41,6 +44,13 @@ class DelayedReveals:
         """Return whether the workers of `name` would need time past the deadline if it failed."""
         entry = self._heartbeats.get(name)
         return entry is not None and (entry.has_delayed_uploads or entry.has_delayed_reveals)
+
+    def awaits_workers(self, name: str, unrevealed_keys: Container[PublicKey]) -> bool:
+        """Like `has_reveals`, but not once the log has each reveal that the node has named."""
+        if not self.has_reveals(name):
+            return False
+        keys = self._heartbeats[name].delayed_keys
+        return not keys or any(key in unrevealed_keys for key in keys)
 
     def list_receiving_nodes(self) -> list[str]:
         """Return the nodes that had an incomplete upload within its allowance."""

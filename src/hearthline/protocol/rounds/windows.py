@@ -325,7 +325,8 @@ class Windows:
         """Return whether `name` has taken no connection since the deadline, and no worker waits."""
         node = self._storage.nodes[name]
         timeout_ms = compute_connection_timeout_ms(self._parameters)
-        timeout_ms = self._delayed.timeout_ms if self._delayed.has_reveals(name) else timeout_ms
+        if self._delayed.awaits_workers(name, self._unrevealed_keys):
+            timeout_ms = self._delayed.timeout_ms
         is_stopped = node.is_stopped and node.probed_ms >= self._deadline_ms
         return self._are_stops_credible and is_stopped and node.heartbeat_age_ms > timeout_ms
 
