@@ -63,10 +63,19 @@ def test_workers_of_a_lagging_node_spread_over_the_healthy_nodes_of_its_site(clo
         (dict.fromkeys(NAMES, 8.0) | {"a0": 11.0}, 2, 0),
         ({"a0": 2.0}, 100, 0),
         ({"a0": 9.0}, 0.3, 0),
-        ({"a0": 9.0}, 0.7, 0.08),
+        ({"a0": 9.0}, 0.6, 0.08),
         ({"a0": 9.0}, 9, 0.3),
+        (dict.fromkeys(NAMES, 3.0) | {"a0": 20.0}, 2, 0),
     ],
-    ids=["no-backlog", "general-overload", "time-to-drain", "no-time", "distant", "very-distant"],
+    ids=[
+        "no-backlog",
+        "general-overload",
+        "time-to-drain",
+        "no-time",
+        "distant",
+        "very-distant",
+        "busy-target",
+    ],
 )
 def test_no_worker_moves_without_a_gain(clock, backlogs_s, remaining_s, round_trip_s):
     balancer = create_balancer(backlogs_s, remaining_s)
@@ -77,7 +86,7 @@ def test_work_returns_gradually(clock):
     balancer = create_balancer(backlogs_s := {"a0": 2.0})
     backlogs_s.clear()
     counts = []
-    for _ in range(8):
+    for _ in range(21):
         counts.append(count_next_homes(balancer)[None])
         clock.now_s += 1
     assert (counts[0], counts[-1]) == (0, 1000)
@@ -148,14 +157,16 @@ def run_lagging_node(pool, name):
     return node.run_storage(pool, name)
 
 
-def run_first_node_with_lag(tmp_path, labels):
+def run_first_node_with_lag(tmp_path, labels, value_count=300_000):
     def start_storage(processes, name):
         if name != "storage-0":
             return processes.start_storage(name)
         arguments = {"pool": processes.pool, "name": name}
         return processes.start_node(name, f"{__name__}:run_lagging_node", arguments)
 
-    return run_cluster(tmp_path, config=build_config(labels), start_storage=start_storage)
+    return run_cluster(
+        tmp_path, value_count=value_count, config=build_config(labels), start_storage=start_storage
+    )
 
 
 async def reveal_at_home(cluster, submissions, is_expected):
@@ -196,12 +207,20 @@ async def test_lagging_node_gets_neither_reveals_nor_copies(tmp_path):
 
 
 @pytest.mark.parametrize("fault", ["kill_node", "pause_node"])
-async def test_worker_returns_if_the_recommended_node_has_failed(tmp_path, fault):
+async def test_worker_goes_on_if_the_recommended_node_has_failed(tmp_path, fault):
     async with run_first_node_with_lag(tmp_path, "a1 a2 b1 c1") as cluster:
         submissions = await cluster.open_reveal_window(10, storage_timeout_ms=600_000)
         getattr(cluster.processes, fault)("storage-1")
-        expected = ["storage-0 refers to storage-1", "storage-0 started", "storage-0 sent"]
-        await reveal_at_home(cluster, submissions, lambda events: events[1:4] == expected)
+        expected = ["storage-0 refers to storage-1", "storage-1 started"]
+        events = await reveal_at_home(cluster, submissions, lambda events: events[1:3] == expected)
+        assert sum("refers" in event for event in events) == 1
+
+
+async def test_small_update_is_not_referred(tmp_path):
+    async with run_first_node_with_lag(tmp_path, "a1 a2 b1 c1", 35_000) as cluster:
+        submissions = await cluster.open_reveal_window(storage_timeout_ms=600_000)
+        events = await reveal_at_home(cluster, submissions, bool)
+        assert not any("refers" in event for event in events)
 
 
 @pytest.mark.parametrize(("key", "expected_ms"), [(KEY, 400), ((1, "other"), 0)])

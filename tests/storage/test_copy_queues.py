@@ -97,7 +97,7 @@ async def test_peer_that_lags_alone_is_replaced_in_its_site(
 
 
 @pytest.mark.parametrize(
-    ("substitute_age_s", "elapsed_s", "expected"), [(0, 0, "b1"), (1.5, 0, "b0"), (0, 8, "b0")]
+    ("substitute_age_s", "elapsed_s", "expected"), [(0, 0, "b1"), (1.5, 0, "b0"), (0, 20, "b0")]
 )
 async def test_peer_that_reports_a_longer_backlog_gets_no_copies_for_a_while(
     clock, substitute_age_s, elapsed_s, expected

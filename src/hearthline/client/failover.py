@@ -43,6 +43,7 @@ _MAX_RETRY_TOKENS = 8.0
 _TOKENS_PER_SUCCESS = 0.1
 _RECENT_SUCCESS_COUNT = 16
 _DOWN_TIMEOUT_S = DEFAULT_PARAMETERS.storage_timeout_ms / 1000
+_MAX_OVERLOAD_DELAY_S = 6.0
 _MAX_STALLED_PER_SITE = 2  # with more, the whole site is probably unreachable
 _MAX_FAST_HEDGE_COUNT = 2  # each further stalled request doubles the stall timeout
 _STALL_FACTOR = 4  # times the wait for other nodes; without any, times the stall timeout
@@ -109,6 +110,7 @@ class NodeHealth:
         self.last_warning_s = -math.inf
         # Called with a node whose response lagged, and the node that was far faster.
         self.report_slow_node: Callable[[str, str], None] | None = None
+        self._overload = (0.0, 0.0)  # its latest delay, and when that expires
         self._retry_tokens = _MAX_RETRY_TOKENS
         self._suspected_until: dict[str, float] = {}
         self._successes = deque[tuple[float, NodeRequest]](maxlen=_RECENT_SUCCESS_COUNT)
@@ -117,6 +119,16 @@ class NodeHealth:
     def avoided_names(self) -> frozenset[str]:
         """The nodes that are down, slow or cut off, which get no new work."""
         return self.down_names | self.slow_names | self.cut_names
+
+    @property
+    def overload_delay_s(self) -> float:
+        """For how long any node may be silent because most are overloaded."""
+        delay_s, expiry_s = self._overload
+        return delay_s if time.monotonic() < expiry_s else 0.0
+
+    def record_overload(self, delay_s: float) -> None:
+        """Extend the timeouts by `delay_s` for a while: each new attempt costs a handshake."""
+        self._overload = (min(delay_s, _MAX_OVERLOAD_DELAY_S), time.monotonic() + _DOWN_TIMEOUT_S)
 
     def adopt_status(self, status: Status) -> None:
         """Take the down and the slow nodes from `status`, but not by workers' reports."""
@@ -146,7 +158,7 @@ class NodeHealth:
             stall_timeout_s = min(stall_timeout_s, STALL_TIMEOUT_S)
             if lag_s >= STALL_TIMEOUT_S or name in self.down_names:
                 return lag_s >= stall_timeout_s
-        if lag_s < stall_timeout_s:
+        if lag_s < stall_timeout_s + self.overload_delay_s * (not is_urgent):
             return False
         peer_waits_s = [
             other.longest_wait_s
@@ -271,7 +283,8 @@ class FailoverOperation(Generic[ResultT]):
         stalled_count = len(self._running) - self._count_active_attempts()
         backoff_factor = 2 ** max(0, stalled_count - _MAX_FAST_HEDGE_COUNT)
         for task, attempt in list(self._running.items()):
-            if (idle_s := now_s - attempt.last_progress_s) >= policy.abandon_timeout_s:
+            idle_s = now_s - attempt.last_progress_s
+            if idle_s >= policy.abandon_timeout_s + 2 * self._health.overload_delay_s:
                 cancel_task(task)
                 self._record_failure(self._running.pop(task), f"no progress for {idle_s:.0f} s")
                 continue

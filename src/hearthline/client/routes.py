@@ -79,6 +79,8 @@ class RouteTable:
         def check_if_unanswered() -> None:
             if not request.is_answered:
                 delay_s = self._responses_s[name] + STALL_TIMEOUT_S - time.monotonic()
+                if overload_s := self._health.overload_delay_s:
+                    delay_s = max(delay_s, request.start_s + overload_s - time.monotonic())
                 if delay_s <= 0:
                     self.start_check(name)
                 start_timer(delay_s if delay_s > 0 else STALL_TIMEOUT_S)

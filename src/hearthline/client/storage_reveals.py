@@ -25,7 +25,7 @@ from hearthline.protocol.arithmetic.tensors import Buffer
 from hearthline.protocol.crypto import Signed
 from hearthline.protocol.errors import ErrorCode, Refusal, RefusedError
 from hearthline.protocol.messages import Receipt, Reveal
-from hearthline.timing import ABANDON_TIMEOUT_S, RESEND_TIMEOUT_S, STALL_TIMEOUT_S
+from hearthline.timing import ABANDON_TIMEOUT_S, RESEND_TIMEOUT_S
 
 _INTERVALS_UNTIL_SEND_BY = 4  # an early upload can wait longer for a busy node
 _MAX_INTERVAL_FACTOR = 5
@@ -135,27 +135,12 @@ class RevealUpload(RevealSender):
         may_resume = any(item.name == transfer.name and item.sent_size for item in self._history)
         if transfer.start_s <= self._deadline_s or "start_proof" in query:
             self._history = [*filter(self._may_have_credit, self._history), transfer]
-        task = asyncio.create_task(self._run_transfer(transfer, urlencode(query), may_resume))
+        task = asyncio.create_task(self._send_data(transfer, urlencode(query), may_resume))
         self._transfers[task] = transfer
 
     def _may_have_credit(self, transfer: Transfer) -> bool:
         is_running = any(other is transfer for other in self._transfers.values())
         return is_running or bool(transfer.sent_size or transfer.start_proof)
-
-    async def _run_transfer(
-        self, transfer: Transfer, query: str, may_resume: bool
-    ) -> Signed[Receipt]:
-        """Raise `ReferralError` with the next node: the recommended one only if it answers."""
-        try:
-            return await self._send_data(transfer, query, may_resume)
-        except ReferralError as referral:
-            self._may_move = False
-            self._record_event(transfer.name, f"refers to {referral.name}")
-            with contextlib.suppress(*REQUEST_ERRORS):
-                async with asyncio.timeout(STALL_TIMEOUT_S):
-                    if (await self._fetch_state(referral.name)).is_connected:
-                        raise
-            raise ReferralError(transfer.name) from None
 
     def _build_query(self, name: str) -> dict[str, str]:
         """Return what the node `name` needs to credit the earlier transfers."""
@@ -177,8 +162,10 @@ class RevealUpload(RevealSender):
             receipt, self.receipt_node = task.result(), name
             return receipt
         except ReferralError as referral:  # not a fault, so the first node stays the second choice
-            self._transfer_count -= 1
-            self._names = deque(dict.fromkeys([referral.name, name, *self._names]))
+            self._record_event(name, f"refers to {referral.name}")
+            self._transfer_count, self._may_move = self._transfer_count - 1, False
+            names = [referral.name] if referral.name in self._names else []
+            self._names = deque(dict.fromkeys([*names, name, *self._names]))
         except RefusedError as error:
             if error.code in _CORRUPTION_CODES and self._corruption_count < _MAX_CORRUPTION_COUNT:
                 self._corruption_count += 1  # the bytes may have changed in transit

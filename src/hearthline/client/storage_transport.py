@@ -40,6 +40,7 @@ MESSAGE_HEADER = "Hearthline-Message"
 RECEIPT_HEADER = "Hearthline-Receipt"  # of the commit; a node then needs no log to take its reveal
 NODE_HEADER = "Hearthline-Node"  # the node for which a request with the peer token is meant
 LAGGING_HEADER = "Hearthline-Lagging"  # the nodes that are far behind the others, with commas
+OVERLOAD_HEADER = "Hearthline-Overload-Ms"  # the abnormal part of the median node's backlog
 HEALTH_DETAILS_PATH = "/healthz/details"  # the fields of `/healthz`, even if the disk is faulty
 CHUNK_SIZE = 2**19
 
@@ -168,6 +169,8 @@ class StorageTransport:
                 request.is_answered, request.interrupt = True, response.close
                 if text := response.headers.get(LAGGING_HEADER):
                     self._lagging = (text.split(","), time.monotonic() + RESEND_TIMEOUT_S)
+                if re.fullmatch("[0-9]{1,9}", text := response.headers.get(OVERLOAD_HEADER, "")):
+                    self.health.record_overload(int(text) / 1000)
                 async with response:
                     if relay_url is None:
                         self.routes.record_response(name)

@@ -12,8 +12,9 @@ from collections.abc import Callable, Sequence
 from aiohttp import web
 
 from hearthline.client.retries import SYSTEM_RANDOM
-from hearthline.client.storage_transport import LAGGING_HEADER
+from hearthline.client.storage_transport import LAGGING_HEADER, OVERLOAD_HEADER
 from hearthline.protocol.placement import SUBSTITUTE_COUNT
+from hearthline.protocol.records import Phase
 from hearthline.protocol.rounds.storage_health import StorageLags
 from hearthline.storage import timing
 from hearthline.storage.context import NodeContext
@@ -22,8 +23,9 @@ from hearthline.timing import RESEND_TIMEOUT_S, STALL_TIMEOUT_S
 _NORMAL_BACKLOG_COUNT = 10  # transfers of an update
 _MARGINS_UNTIL_DEADLINE = 8  # a move has a cost, and an early backlog may still drain
 _BACKLOG_RATIO = 1.5  # to the backlog of the other node, above which work begins to move
+_MAX_ACCEPT_S = 4.0
 _MAX_LAGGING_COUNT = 16  # in a header
-_MOVE_ROUND_TRIPS = 5  # the referral, a handshake, a probe, and the next request
+_MOVE_ROUND_TRIPS = 3  # the referral, a handshake, and the next request
 
 
 class LoadBalancer:
@@ -36,6 +38,7 @@ class LoadBalancer:
         get_remaining_s: Callable[[], float],
     ) -> None:
         self.lagging_names: list[str] = []  # far behind the median node; readers avoid them
+        self._overload_ms = 0
         self._context = context
         self._get_backlog_s = get_backlog_s  # of this node
         self._get_remaining_s = get_remaining_s  # until the reveal deadline
@@ -60,7 +63,11 @@ class LoadBalancer:
         for name, backlog_ms in lags.backlogs_ms.items():
             self.record_backlog(name, backlog_ms / 1000)
         peaks_s = {name: self._get_peak_s(name) for name in lags.backlogs_ms}
-        limit_s = self._compute_limit_s(statistics.median_low(peaks_s.values() or [0.0]))
+        limit_s = self._compute_limit_s(median_s := statistics.median_low(peaks_s.values() or [0]))
+        overload_s = max(0.0, median_s - self.normal_backlog_s - STALL_TIMEOUT_S)
+        self._overload_ms = int(1000 * overload_s) * (self._context.status.phase is Phase.REVEAL)
+        if self._overload_ms:
+            self._context.peers.health.record_overload(self._overload_ms / 1000)
         names = [name for name, peak_s in peaks_s.items() if peak_s > limit_s]
         names.sort(key=peaks_s.__getitem__)
         for name, silence_ms in lags.silences_ms.items():
@@ -70,22 +77,28 @@ class LoadBalancer:
         self.lagging_names = names[-_MAX_LAGGING_COUNT:]
 
     async def add_header(self, request: web.Request, response: web.StreamResponse) -> None:
-        """Name the lagging nodes in `response`, since only storage nodes send heartbeats."""
+        """Describe the lags in `response`, since only storage nodes send heartbeats."""
         if self.lagging_names:
             response.headers[LAGGING_HEADER] = ",".join(self.lagging_names)
+        if self._overload_ms:
+            response.headers[OVERLOAD_HEADER] = str(self._overload_ms)
 
     def choose_next_home(self, round_trip_s: float) -> str | None:
         """Return the node of this site to which a worker at `round_trip_s` should send instead."""
         context, sites = self._context, self._context.peers.placement.sites
         move_s = _MOVE_ROUND_TRIPS * round_trip_s
-        if move_s > STALL_TIMEOUT_S or self._get_remaining_s() < move_s + timing.MOVE_MARGIN_S:
+        spare_s = self._get_remaining_s() - move_s - timing.MOVE_MARGIN_S
+        if move_s > STALL_TIMEOUT_S or spare_s <= 0:
             return None
         if self.measure_backlog_s() < self._compute_margin_s():
             return None
         names = self._list_neighbors(context.name, list(sites))
         # The better of two random nodes: all workers would otherwise rush to the same one.
         names = SYSTEM_RANDOM.sample(names, min(2, len(names)))
-        return self._choose_other_node(context.name, names)
+        name = self._choose_other_node(context.name, names)
+        # A node with a long backlog is also slow to accept a connection.
+        accept_s = min(self._get_peak_s(name or "") - STALL_TIMEOUT_S, _MAX_ACCEPT_S)
+        return name if spare_s > accept_s else None
 
     def replace_peers(self, names: list[str], fixed_names: Sequence[str]) -> list[str]:
         """Swap each lagging one of the first `replica_count` `names` with a substitute."""

@@ -2,13 +2,14 @@
 
 import asyncio
 import contextlib
+import math
 import statistics
 import time
 from collections import deque
 from collections.abc import AsyncIterator, Callable, Hashable, Iterable, Iterator
 
 from hearthline.client.failover import NodeRequest
-from hearthline.timing import POLL_INTERVAL_S
+from hearthline.timing import POLL_INTERVAL_S, STALL_TIMEOUT_S
 
 MAX_CONCURRENT_COPIES = 10  # to one peer; each has a warm connection
 MAX_HEDGE_COUNT = 2
@@ -17,6 +18,8 @@ _HEDGE_FACTOR = 3
 _LAG_FACTOR = 2  # an overload that all nodes share moves no work
 _MAX_NORMAL_AGE_S = 1.0
 _PEER_SAMPLE_COUNT = 4
+_RATE_MEMORY_S = 3.0  # of busy time
+_MAX_DRAIN_RATIO = 3  # to the age; a node that had few reveals at once understates its rate
 
 
 class Backlog:
@@ -55,6 +58,33 @@ class NodeBacklog(Backlog):
         super().__init__()
         self._get_read_lag_s = get_read_lag_s
         self.peer_ages_s = deque([0.0], _PEER_SAMPLE_COUNT)  # as the latest copies returned them
+        self._finished_count = self._busy_s = self._sample_s = 0.0  # decaying sums
+
+    @contextlib.contextmanager
+    def track_operation(self, key: Hashable, age_s: float = 0.0) -> Iterator[None]:
+        """Count the reveal `key` until the end of the block, or until `finish_operation`."""
+        self._add_busy_time()
+        with super().track_operation(key, age_s):
+            yield
+
+    def finish_operation(self, key: Hashable) -> None:
+        """Stop counting the reveal `key`."""
+        self._add_busy_time()
+        self._finished_count += key in self
+        super().finish_operation(key)
+
+    def estimate_wait_s(self) -> float:
+        """Return the time to drain the backlog. Ages alone grow alike on all overloaded nodes."""
+        self._add_busy_time()
+        drain_s = len(self._starts_s) * self._busy_s / max(1.0, self._finished_count)
+        return max(age_s := self.age_s, min(drain_s, _MAX_DRAIN_RATIO * age_s))
+
+    def _add_busy_time(self) -> None:
+        previous_s, self._sample_s = self._sample_s, time.monotonic()
+        if self._starts_s:
+            decay = math.exp((previous_s - self._sample_s) / _RATE_MEMORY_S)
+            self._busy_s = decay * self._busy_s + (1 - decay) * _RATE_MEMORY_S
+            self._finished_count *= decay
 
     @property
     def age_s(self) -> float:
@@ -101,6 +131,22 @@ class PeerQueue:
             yield
         finally:
             self._slots.release()
+
+    @contextlib.contextmanager
+    def excuse_wait(self, request: NodeRequest) -> Iterator[None]:
+        """Count the block as progress: `request` waits for this node, and not for the peer."""
+
+        def record_progress() -> None:
+            request.record_progress(STALL_TIMEOUT_S)
+            self.record_progress(STALL_TIMEOUT_S)
+            timers[0] = loop.call_later(STALL_TIMEOUT_S / 2, record_progress)
+
+        loop = asyncio.get_running_loop()
+        timers = [loop.call_later(STALL_TIMEOUT_S / 2, record_progress)]
+        try:
+            yield
+        finally:
+            timers[0].cancel()
 
     def record_progress(self, grace_s: float = 0.0) -> None:
         """Note that a running copy has advanced."""

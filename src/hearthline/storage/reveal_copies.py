@@ -99,7 +99,7 @@ class RevealCopier:
     ) -> None:
         self.backlog = NodeBacklog(transfers.ingress.get_read_lag_s)  # of `RevealCopies`
         self.balancer = LoadBalancer(
-            context, lambda: self.backlog.age_s, lambda: transfers.ingress.get_remaining_s()
+            context, self.backlog.estimate_wait_s, lambda: transfers.ingress.get_remaining_s()
         )
         self.get_update_location = replicator.get_update_location
         self._context = context
@@ -309,7 +309,10 @@ class RevealCopier:
 
         async def generate_body() -> AsyncIterator[Buffer]:
             async with contextlib.aclosing(self._transfers.pace_chunks(chunks, size)) as paced:
-                async for chunk in paced:
+                while True:
+                    with queue.excuse_wait(transfer.request):
+                        if (chunk := await anext(paced, None)) is None:
+                            break
                     transfer.request.record_progress(pause_s := self._transfers.ingress.priority_s)
                     queue.record_progress(pause_s)
                     yield chunk

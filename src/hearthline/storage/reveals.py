@@ -51,6 +51,7 @@ MAX_UNCHECKED_UPLOADS = 4096  # that have bytes, and wait for a coordinator's ch
 MAX_REQUESTS_PER_REVEAL = 64
 MAX_INTERRUPTED_UPLOADS = 1024  # kept for resumption; connections bound the active ones
 
+_MIN_REFERRED_SIZE = 2**19  # a smaller update costs a node little more than a TLS handshake
 _MIN_FORWARDED_SIZE = 4 * WRITE_BUFFER_SIZE  # a smaller update fits into one round trip anyway
 
 
@@ -107,7 +108,8 @@ class RevealReceiver:
         """Return a less busy node for `request`, unless the move would lose bytes or time."""
         key = get_reveal_key(message)
         has_begun = key in self._stamped or key in self._incomplete.uploads
-        if has_begun or not is_asking_for_turn(request):
+        is_small = message.body.size < _MIN_REFERRED_SIZE
+        if has_begun or is_small or not is_asking_for_turn(request):
             return None
         arrival_ms = self._ingress.get_arrival_ms(request)
         if self._heartbeats.read_clock_ms() - arrival_ms >= MIN_DELAY_MS:  # it may be leaving

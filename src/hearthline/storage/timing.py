@@ -11,7 +11,7 @@ COPY_BATCH_S = 0.1  # that small updates wait for the previous batch: a distant 
 MIN_BACKLOG_MARGIN_S = 0.2  # by which the backlogs of equal nodes differ
 BACKLOG_RAMP_S = 0.4  # of further backlog, from the first work that leaves a node until all does
 MOVE_MARGIN_S = 0.4  # a referred worker must reach its next node before that closes the deadline
-BACKLOG_DECAY_S = 3.0  # time constant of a peak; several times the age of a peer's report
+BACKLOG_DECAY_S = 8.0  # time constant of a peak; a weak node without work must not look idle
 DISK_TIMEOUT_S = 5.0  # a disk that takes longer for one small write hangs
 
 # Means

@@ -38,6 +38,8 @@ MAX_ACTIVE_RESPONSES = 256  # each holds a chunk in memory until its socket has 
 
 _SLOTS_PER_ITERATION = 4  # of the event loop
 _MAX_SKIPPED_ITERATIONS = 3  # while reveals are read; then one slot follows
+_SLOT_INTERVAL_S = 0.02  # adds a slot, since a starved process has only a few iterations a second
+_MAX_TIMED_SLOTS = 16
 _FAIR_BYTES_PER_S = 10_000_000  # a transfer that is faster falls behind newer ones
 _RELAY_TRANSFER_COUNT = 4  # for the two children of a large mean, at half of the declared rate
 _PREFETCH_LINK_SHARE = 0.9  # the remainder keeps queues short for the messages that end the round
@@ -98,6 +100,7 @@ class TransferQueue:
         self._link_free_s = 0.0  # when all chunks will have left at `storage_bytes_per_s`
         self._reveal_size = self._skipped_count = 0
         self._is_scheduled = False
+        self._scheduled_s = 0.0
         self._timer: asyncio.TimerHandle | None = None
         self._relays: dict[asyncio.Transport | None, bool] = {}  # True until all is written
         self._relay_end: tuple[BlobRef | None, float] = (None, 0.0)  # of the wait for that mean's
@@ -175,7 +178,7 @@ class TransferQueue:
 
     def _schedule_grants(self) -> None:
         if not self._is_scheduled:
-            self._is_scheduled = True
+            self._is_scheduled, self._scheduled_s = True, time.monotonic()
             asyncio.get_running_loop().call_soon(self._grant_slots)
 
     def _grant_slots(self) -> None:
@@ -184,13 +187,14 @@ class TransferQueue:
             self._timer.cancel()
         has_read_reveals = self.ingress.reveal_size > self._reveal_size
         self._reveal_size = self.ingress.reveal_size
-        if has_read_reveals and self._skipped_count < _MAX_SKIPPED_ITERATIONS:
+        elapsed_s = time.monotonic() - self._scheduled_s
+        count = min(int(elapsed_s / _SLOT_INTERVAL_S), _MAX_TIMED_SLOTS)
+        if has_read_reveals and not count and self._skipped_count < _MAX_SKIPPED_ITERATIONS:
             self._skipped_count += 1
             return self._schedule_grants()
         self._skipped_count = 0
-        is_limited = all(
-            self._grant_slot() for _ in range(has_read_reveals or _SLOTS_PER_ITERATION)
-        )
+        count = max(count, has_read_reveals or _SLOTS_PER_ITERATION)
+        is_limited = all(self._grant_slot() for _ in range(count))
         if not any(self._slots.values()):
             return None
         if is_limited:
@@ -201,14 +205,16 @@ class TransferQueue:
 
     def _grant_slot(self) -> bool:
         """Grant the first slot that no limit holds back; return False if there is none."""
+        for slots in self._slots.values():
+            while slots and slots[0].grant.cancelled():
+                heapq.heappop(slots)
         kinds = [kind for kind, slots in self._slots.items() if slots and self._may_start(kind)]
         if not kinds:
             return False
         slot = heapq.heappop(self._slots[min(kinds, key=self._compute_due_s)])
-        if not slot.grant.cancelled():
-            slot.grant.set_result(None)
-            if slot.response is not None:
-                slot.response.has_buffer = self._acquire_buffer(slot.number, slot.response)
+        slot.grant.set_result(None)
+        if slot.response is not None:
+            slot.response.has_buffer = self._acquire_buffer(slot.number, slot.response)
         return True
 
     def _compute_due_s(self, kind: TransferKind) -> float:
