@@ -44,6 +44,7 @@ The other entries follow, by the protocol version for which they were written. L
 - [The independent check of release 0.5.0](release-check-5.md)
 - [Allowances for uploads that storage delayed](upload-allowances.md)
 - [A clock for each upload](upload-clocks.md)
+- [Detecting an overload](overload-detection.md)
 - [Warning about a site whose loss stops the pool](site-warnings.md)
 - [Timing minority faults against a control](fault-table.md)
 - [An independent check of deadlines, slow links and cuts](failures-check.md)

@@ -23,8 +23,9 @@ An upload that starts in the last half of the retry margin gets this only if it 
 exceeds the delay so far or 13 s. No allowance exceeds ten reveal windows, or 5 minutes if that is more; the seal follows within `drain_timeout_ms` of that.
 In a healthy pool, a sender gains only the node's time to read its request and its bytes, and a wait while the queue's limit doubles every 0.5 s.
 
-A link is *full* from 80% of its capacity until under 60%. The capacity is `storage_bytes_per_s`, or a rate above an eighth of that at which probes lag, or which stays
-constant for 2 s while the number of uploads changes by half. Below an eighth, most hosts must report congestion, as before; a single host has [a rule of its own](bugs/single-host-overload-loses-reveals.md).
+A link is *full* from 80% of its capacity until under 60%. The capacity is `storage_bytes_per_s`, or a rate above an eighth of that at which probes lag.
+Below an eighth, most hosts must report congestion, as before; a single host has [a rule of its own](bugs/single-host-overload-loses-reveals.md).
+It is also full while [uploads lag together](overload-detection.md), which has replaced a rule for a constant rate.
 
 A node's heartbeats say whether it has delayed reveals. If it then fails, the seal waits twice the retry margin, so that their workers can register at another node, even one that has closed.
 The seal skips a node only for a probe that began after the deadline. The commits stay open for a silent node until it is down, within `failover_ms`, and for a live one up to `drain_timeout_ms`.

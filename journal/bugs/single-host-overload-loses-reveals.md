@@ -9,5 +9,5 @@
   A factor of 2 and a gain of 20% lost none in three runs, but took senders at their own rates for a full link too often: in up to 15 of 60 simulated minutes with random arrivals.
 - **Cost:** With the chosen values, that happens in 1-4 of 60, and a sender that is too slow then gets an allowance. Twelve keys can also imitate it on purpose.
   Many slow senders wait longer for their turn, with credit: 4 s for 64 updates of 4.5 MB, by calculation, instead of 1.5 s.
-- **Open:** With fewer than twelve uploads at once, such a link still looks like slow senders. Setting `storage_bytes_per_s` to the true rate avoids all of this.
-- **Tests:** Those with `without_peers` in `tests/storage/test_link_load.py` and `tests/storage/test_upload_queue.py`. One is expected to fail.
+- **Since then:** A [further rule](hidden-bottlenecks-lose-reveals.md) covers fewer than twelve uploads, a proxy and local workers.
+- **Tests:** Those with `without_peers` in `tests/storage/test_link_load.py` and `tests/storage/test_upload_queue.py`.

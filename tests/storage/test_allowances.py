@@ -246,3 +246,11 @@ def test_delayed_upload_that_ends_before_its_node_has_the_log_again_gets_the_cut
     assert bool(node.allowances.list_pending_uploads()) is is_delayed
     node.allowances.record_cut(cut_ms, node.now_ms)
     assert (node.allowances.get_stamp_ms(KEY, node.now_ms) == DEADLINE_MS) is is_delayed
+
+
+@pytest.mark.parametrize(("burst_ms", "is_kept"), [(300, True), (5000, False)])
+def test_only_a_lasting_higher_rate_refutes_a_capacity(burst_ms, is_kept):
+    (node := Node(0)).run_until(10_000, FULL_RATE * 3 // 10, **LINK)
+    node.run_until(node.now_ms + burst_ms, FULL_RATE * 7 // 10)
+    node.run_until(node.now_ms + 30_000, FULL_RATE * 3 // 10)
+    assert node.allowances.is_link_full is is_kept

@@ -1,4 +1,4 @@
-"""When a link that is slower than declared counts as full without a probe."""
+"""When the slow link of a single host counts as full without a probe."""
 
 import math
 import random
@@ -20,12 +20,6 @@ def measure_full_time_ms(shares_and_counts, has_peers=True):
     return full_ms
 
 
-@pytest.mark.parametrize(("share", "expected_ms"), [(0.5, 9500), (0.2, 9500), (0.1, 0)])
-def test_rate_that_further_uploads_do_not_raise_is_the_capacity(share, expected_ms):
-    full_ms = measure_full_time_ms((share, 10 + index // 5) for index in range(100))
-    assert full_ms == pytest.approx(expected_ms, abs=200)
-
-
 @pytest.mark.parametrize(
     ("share", "peak_share", "expected_ms"),
     [(0.05, 0, 9500), (0.005, 0, 9500), (0.001, 0, 0), (0.005, 0.1, 0)],
@@ -34,7 +28,7 @@ def test_node_without_peers_finds_a_far_lower_capacity_unless_it_has_seen_more(
     share, peak_share, expected_ms
 ):
     ticks = [(peak_share, 1)] * 10 + [(0, 0)] * 40
-    ticks += [(share, 10 + index // 5) for index in range(100)]
+    ticks += [(share, 4 * 2 ** (index // 10)) for index in range(100)]
     assert measure_full_time_ms(ticks, has_peers=False) == pytest.approx(expected_ms, abs=200)
 
 
@@ -49,12 +43,6 @@ def test_node_without_peers_finds_a_slow_link_whose_rate_varies(seed, is_saturat
     assert full_ms >= 9000 if is_saturated else full_ms == 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="single-host-overload-loses-reveals")
-def test_node_without_peers_finds_a_slow_link_that_few_uploads_fill():
-    ticks = [(0.01, 4)] * 10 + [(0.01, 5)] * 440
-    assert measure_full_time_ms(ticks, has_peers=False) > 0
-
-
 @pytest.mark.parametrize("has_peers", [True, False])
 @pytest.mark.parametrize("seed", range(20))
 def test_senders_that_set_their_own_rates_fill_no_link(seed, has_peers):
@@ -64,10 +52,3 @@ def test_senders_that_set_their_own_rates_fill_no_link(seed, has_peers):
         uploads += [(0.003 * 10 ** rng.random(), 0.2) for _ in range(4) if rng.random() < 0.4]
         ticks.append((sum(share for share, _ in uploads), len(uploads)))
     assert measure_full_time_ms(ticks, has_peers) == 0
-
-
-@pytest.mark.parametrize(("burst_count", "is_kept"), [(3, True), (50, False)])
-def test_only_a_lasting_higher_rate_refutes_a_capacity(burst_count, is_kept):
-    ticks = [(0.3, 10 + index // 5) for index in range(100)] + [(0.7, 5)] * burst_count
-    further_ms = measure_full_time_ms(ticks + [(0.3, 5)] * 300) - measure_full_time_ms(ticks)
-    assert further_ms == pytest.approx(30_000 if is_kept else 0, abs=100)

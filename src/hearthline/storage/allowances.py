@@ -16,6 +16,7 @@ from hearthline.protocol.parameters import Parameters
 from hearthline.protocol.rounds.delayed_reveals import compute_allowance_limit_ms
 from hearthline.protocol.rounds.windows import compute_retry_margin_ms
 from hearthline.storage.link_load import LinkLoad
+from hearthline.storage.overload import OverloadDetector
 from hearthline.timing import ABANDON_TIMEOUT_S, REQUEST_TIMEOUT_S
 
 UploadKey = tuple[int, PublicKey]  # round number and worker
@@ -23,6 +24,7 @@ UploadKey = tuple[int, PublicKey]  # round number and worker
 MIN_DELAY_MS = 1000  # a shorter one fits into the retry margin, even after a move
 
 _MAX_RATE_RATIO = 8  # of the fastest flow on a full link to the slowest
+_MIN_KEY_SHARE = 0.25  # of `UploadTick.expected_count`; a few keys can pick an unused node
 _COPY_FLOW_COUNT = 4  # that share the link with the uploads
 _MAX_TICK_GAP_MS = 200  # the process was stalled for the rest of a longer one
 
@@ -34,6 +36,7 @@ class UploadTick(NamedTuple):
     link_bytes_per_s: float = math.inf  # of a probe, while that shows a full link
     has_log: bool = True  # without it, no upload can be checked, so the bytes of all count
     has_peers: bool = True  # on other hosts, whose probes can reveal a slow link
+    expected_count: float = 0.0  # the round's commits per storage node
 
 
 class UploadStart(NamedTuple):
@@ -49,6 +52,7 @@ class _Clock:
     start_ms: int  # at this node
     advanced_ms: int  # when `size` last grew, or the node last made it wait
     size: int = 0  # the greatest over all restarts, so that repeated bytes earn nothing
+    sending_ms: int = 0  # from its first byte to `advanced_ms`, without the waits
     is_checked: bool = False  # it matches a commitment
     has_asked: bool = False  # it has waited for `100 Continue`
     is_queued: bool = False  # it does so now
@@ -80,6 +84,7 @@ class UploadAllowances:
 
     def __init__(self) -> None:
         self.link = LinkLoad()
+        self._overload = OverloadDetector()
         self._clocks: dict[UploadKey, _Clock] = {}  # of the latest round, until the seal
         self._open_clocks: dict[UploadKey, _Clock] = {}
         self._parameters = Parameters()
@@ -87,6 +92,11 @@ class UploadAllowances:
         self._has_log = True
         self._log_ms = 0  # the time of the latest tick with the log
         self._ms_per_byte = 0.0  # that an upload earns, by the latest tick with a full link
+
+    @property
+    def is_link_full(self) -> bool:
+        """Whether valid bytes fill the node's downlink, or a bottleneck on the way to it."""
+        return self.link.is_full or self._overload.is_overloaded
 
     @property
     def has_many_uploads(self) -> bool:
@@ -118,6 +128,7 @@ class UploadAllowances:
         if round_number > self._sealed_number:
             self._sealed_number = round_number
             self.link.clear_capacity()
+            self._overload = OverloadDetector()
         for clocks in (self._clocks, self._open_clocks):
             for key in [key for key in clocks if key[0] <= round_number]:
                 del clocks[key]
@@ -126,7 +137,7 @@ class UploadAllowances:
         """Stop the clock of `key`, whose sender cannot send until the node lets it."""
         clock = self._open_clocks.get(key)
         # Keys that ask again and again could keep each other waiting on an idle link.
-        if clock and not (has_asked and clock.has_asked and not self.link.is_full):
+        if clock and not (has_asked and clock.has_asked and not self.is_link_full):
             self._check_idle_time(clock, time_ms)
             clock.is_queued = has_asked
             clock.has_asked |= has_asked
@@ -168,7 +179,12 @@ class UploadAllowances:
             clock.stall_ms = 0.0
         self.finish_wait(key, arrival_ms)
         self._check_idle_time(clock, arrival_ms)
-        self.link.record_bytes(new_size * (clock.is_checked or not self._has_log))
+        sending_ms = max(0, arrival_ms - clock.advanced_ms) if clock.size else 0
+        clock.sending_ms += sending_ms
+        if self._is_valid(clock):
+            self.link.record_bytes(new_size)
+            is_lagging = self._is_lagging(clock, size, arrival_ms)
+            self._overload.record_bytes(new_size, sending_ms, is_lagging)
         # The first gap that ends without the log may be a cut, which is credited later.
         if arrival_ms - clock.advanced_ms > MIN_DELAY_MS and (
             self._has_log or clock.gap_ms[1] <= self._log_ms
@@ -239,9 +255,9 @@ class UploadAllowances:
     def has_allowance(self, key: UploadKey) -> bool:
         """Return whether the clock of `key` stops here, so that another node would not help."""
         if not (clock := self._open_clocks.get(key)):
-            return self.link.is_full and key in self._clocks
+            return self.is_link_full and key in self._clocks
         is_delayed = self._get_delay_ms(clock, self._now_ms) + clock.moved_ms >= MIN_DELAY_MS
-        is_delayed |= self.link.is_full or clock.wait_start_ms is not None or self._grace_ms > 0
+        is_delayed |= self.is_link_full or clock.wait_start_ms is not None or self._grace_ms > 0
         return is_delayed and self._is_pending(clock) and not self._is_idle(clock)
 
     def list_early_uploads(self, complete_keys: Iterable[UploadKey], end_ms: int) -> set[UploadKey]:
@@ -269,16 +285,13 @@ class UploadAllowances:
         self._deadline_ms, self._grace_ms, self._parameters = deadline_ms, tick.grace_ms, parameters
         self._has_log, self._log_ms = tick.has_log, now_ms if tick.has_log else self._log_ms
         clocks = [clock for clock in self._open_clocks.values() if clock.wait_start_ms is None]
-        recent_ms = now_ms - parameters.storage_timeout_ms
-        advancing_count = sum(clock.size > 0 and clock.advanced_ms > recent_ms for clock in clocks)
-        full_ms = self.link.measure_full_time_ms(
-            elapsed_ms, tick.link_bytes_per_s, advancing_count, parameters, tick.has_peers
-        )
-        if self.link.is_full:
-            flow_count = len(clocks) + _COPY_FLOW_COUNT
-            self._ms_per_byte = (
-                1000 * _MAX_RATE_RATIO * flow_count / max(1.0, self.link.bytes_per_s)
-            )
+        full_ms = self._measure_full_time_ms(elapsed_ms, tick)
+        if self.is_link_full:
+            bytes_per_s = (self.link if self.link.is_full else self._overload).bytes_per_s
+            self._full_ms, flow_count = now_ms, len(clocks) + _COPY_FLOW_COUNT
+            self._ms_per_byte = 1000 * _MAX_RATE_RATIO * flow_count / max(1.0, bytes_per_s)
+        if self._is_overload_credited:
+            self._credit_intervals(self._overload.pop_intervals())
         for clock in clocks:
             running_ms = min(elapsed_ms, max(0, now_ms - clock.start_ms))
             silent_ms = min(running_ms, max(0, now_ms - clock.advanced_ms))
@@ -321,6 +334,52 @@ class UploadAllowances:
         delay_ms = clock.delay_ms - clock.link_ms * (clock.unearned_ms > 2 * clock.delay_ms)
         is_allowed = arrival_ms <= self._compute_expiry_ms(clock, delay_ms)
         return self._deadline_ms if is_allowed else arrival_ms
+
+    @property
+    def _is_overload_credited(self) -> bool:
+        """Until the deadline is near, the bytes of other keys may still refute an overload."""
+        return self._now_ms >= self._deadline_ms - MIN_DELAY_MS
+
+    @property
+    def _min_lag_ms(self) -> float:
+        return compute_retry_margin_ms(self._parameters, self._parameters.reveal_window_ms) / 2
+
+    def _is_valid(self, clock: _Clock) -> bool:
+        return clock.is_checked or not self._has_log
+
+    def _is_lagging(self, clock: _Clock, size: int, arrival_ms: int) -> bool:
+        """Return whether an upload has shown a pace at which it would end long after send-by."""
+        end_ms = arrival_ms + clock.sending_ms * (clock.total_size - size) / size
+        return clock.sending_ms >= self._min_lag_ms > self._deadline_ms - end_ms
+
+    def _measure_full_time_ms(self, elapsed_ms: int, tick: UploadTick) -> float:
+        parameters = self._parameters
+        clocks = [item for item in self._open_clocks.values() if self._is_valid(item)]
+        recent_ms = self._now_ms - parameters.storage_timeout_ms
+        advancing_count = sum(clock.size > 0 and clock.advanced_ms > recent_ms for clock in clocks)
+        full_ms = self.link.measure_full_time_ms(
+            elapsed_ms, tick.link_bytes_per_s, advancing_count, parameters, tick.has_peers
+        )
+        key_count = len(self._clocks) - len(self._open_clocks) + len(clocks)
+        advancing_count *= key_count >= _MIN_KEY_SHARE * tick.expected_count
+        if self._overload.is_overloaded and self._is_overload_credited:
+            full_ms = max(full_ms, elapsed_ms)
+        self._overload.process_tick(
+            elapsed_ms, self._now_ms, advancing_count, full_ms > 0, self._min_lag_ms
+        )
+        return full_ms
+
+    def _credit_intervals(self, intervals: list[Interval]) -> None:
+        """Account for past times of a full link, as far as each upload was sending then."""
+        for clock in self._open_clocks.values() if intervals else ():
+            first_ms, last_ms = clock.advanced_ms - clock.sending_ms, clock.advanced_ms
+            sending_ms = _compute_overlap_ms(intervals, first_ms, last_ms)
+            silent_ms = _compute_overlap_ms(intervals, last_ms, self._now_ms)
+            silent_ms *= clock.wait_start_ms is None
+            clock.unearned_ms += sending_ms + silent_ms
+            clock.earned_ms += min(sending_ms, clock.size * self._ms_per_byte)
+            clock.idle_ms = max(0.0, clock.idle_ms - silent_ms)
+            self._settle_time(clock)
 
     def _settle_time(self, clock: _Clock) -> None:
         settled_ms = min(clock.earned_ms, clock.unearned_ms)
@@ -377,3 +436,7 @@ class UploadAllowances:
         if time_ms > self._deadline_ms and self._is_idle(clock):
             clock.start_ms, clock.delay_ms, clock.unearned_ms = time_ms, 0.0, 0.0
             clock.link_ms = clock.moved_ms = clock.claimed_ms = 0
+
+
+def _compute_overlap_ms(intervals: list[Interval], start_ms: int, end_ms: int) -> int:
+    return sum(max(0, min(last, end_ms) - max(first, start_ms)) for first, last in intervals)

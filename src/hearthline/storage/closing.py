@@ -186,7 +186,7 @@ class HeartbeatPlanner:
             acknowledged_ms,
             tick.pool_ms,
             self._early_cut,
-            self.allowances.has_delayed_uploads() or (is_delayed and self.allowances.link.is_full),
+            self.allowances.has_delayed_uploads() or (is_delayed and self.allowances.is_link_full),
             is_delayed,
         )
         if is_delayed and not entry.has_delayed_uploads:

@@ -116,7 +116,11 @@ class HeartbeatLogger:
             context.parameters,
             can_store=context.store.disk.error is None and context.is_member,
             uploads=UploadTick(
-                status.upload_grace_ms, link_bytes_per_s, self.is_connected, context.has_peer_hosts
+                status.upload_grace_ms,
+                link_bytes_per_s,
+                self.is_connected,
+                context.has_peer_hosts,
+                status.commit_count / max(1, len(context.peers.urls)),
             ),
             is_log_behind=context.coordinator.reveal_wait_s > LOG_TIMEOUT_S,
         )

@@ -85,7 +85,7 @@ class Ingress:
     @property
     def is_link_full(self) -> bool:
         """Whether reveals and copies fill the node's downlink."""
-        return self._heartbeats.planner.allowances.link.is_full
+        return self._heartbeats.planner.allowances.is_link_full
 
     @property
     def priority_s(self) -> float:

@@ -15,9 +15,6 @@ _RECENT_MS = 15_000
 _MAX_EXCESS_MS = 2000  # a burst from socket buffers is shorter, so a longer one refutes a capacity
 _HISTORY_LENGTH = 200  # ticks; the sign of a bottleneck can take many seconds
 _SAMPLE_MS = 500
-_MIN_SAMPLE_COUNT, _MAX_SAMPLE_COUNT = 4, 40
-_MAX_RATE_SPREAD = 1.12  # of a constant rate; random arrivals vary it far more
-_MIN_UPLOAD_SPREAD = 1.5
 _MIN_UPLOAD_COUNT = 12  # among fewer, one steady sender may set the rate
 _MIN_UNPROBED_BYTES_PER_S = 125_000  # a trickle of a few keys must not pass for a full link
 _TREND_LENGTH = 16  # samples
@@ -29,9 +26,8 @@ _MAX_TREND_GAIN = 1.3  # of the rate, from `_TREND_UPLOAD_FACTOR` times the uplo
 class LinkLoad:
     """The capacity is `storage_bytes_per_s`, or the lower rate at the latest sign of a bottleneck.
 
-    That is a lagging probe, or a rate that stays constant while the number of uploads changes.
-    Probes reveal a link under an eighth of the declared rate, so only the single host of a pool,
-    which has none, accepts so low a capacity.
+    That is a lagging probe. The single host of a pool has none, so under an eighth of the declared
+    rate, it is a rate that further uploads do not raise. `OverloadDetector` covers other links.
     """
 
     def __init__(self) -> None:
@@ -44,8 +40,7 @@ class LinkLoad:
         self._recent_ms = 0  # the time left for which the measurement is recent
         self._excess_ms = 0  # for which the rate has been well above it
         self._sample_size = self._sample_ms = 0
-        self._samples = deque[tuple[float, int]](maxlen=_MAX_SAMPLE_COUNT)  # rate and upload count
-        self._trend = deque[tuple[float, int]](maxlen=_TREND_LENGTH)  # the same, at any rate
+        self._trend = deque[tuple[float, int]](maxlen=_TREND_LENGTH)  # rate and upload count
         self._history = deque[tuple[int, float]](maxlen=_HISTORY_LENGTH)  # since it was last full
 
     @property
@@ -78,8 +73,8 @@ class LinkLoad:
         size, self._received_size = self._received_size, 0
         weight = math.exp(-elapsed_ms / _RATE_WINDOW_MS)
         self.bytes_per_s = weight * self.bytes_per_s + (1 - weight) * 1000 * size / elapsed_ms
-        is_limited = self._detect_plateau(elapsed_ms, size, upload_count)
-        is_limited |= probe_bytes_per_s < math.inf
+        self._record_sample(elapsed_ms, size, upload_count)
+        is_limited = probe_bytes_per_s < math.inf
         self._peak_bytes_per_s = max(self._peak_bytes_per_s, self.bytes_per_s)
         min_capacity = parameters.storage_bytes_per_s / SLOWDOWN_FACTOR
         if not has_peers and self.bytes_per_s < min_capacity:
@@ -103,25 +98,14 @@ class LinkLoad:
             self._history.append((elapsed_ms, self.bytes_per_s))
         return full_ms
 
-    def _detect_plateau(self, elapsed_ms: int, size: int, upload_count: int) -> bool:
+    def _record_sample(self, elapsed_ms: int, size: int, upload_count: int) -> None:
         self._sample_size, self._sample_ms = self._sample_size + size, self._sample_ms + elapsed_ms
-        if self._sample_ms < _SAMPLE_MS:
-            return False
-        samples = self._samples
-        samples.append((self._sample_size / self._sample_ms, upload_count))
-        self._trend.append(samples[-1])
-        self._sample_size = self._sample_ms = 0
-        while max(samples)[0] > _MAX_RATE_SPREAD * min(samples)[0]:
-            samples.popleft()
-        counts = [count for _, count in samples]
-        min_count = max(_MIN_UPLOAD_COUNT, _MIN_UPLOAD_SPREAD * min(counts))
-        return len(samples) >= _MIN_SAMPLE_COUNT and max(counts) >= min_count
+        if self._sample_ms >= _SAMPLE_MS:
+            self._trend.append((self._sample_size / self._sample_ms, upload_count))
+            self._sample_size = self._sample_ms = 0
 
     def _detect_saturation(self) -> bool:
-        """Return whether several times the uploads of an earlier second get about the same rate.
-
-        Packet losses on a slow link vary its rate too much for `_detect_plateau`.
-        """
+        """Return whether several times the uploads of an earlier second get about the same rate."""
         sums = [(a[0] + b[0], (a[1] + b[1]) / 2) for a, b in itertools.pairwise(self._trend)]
         if not sums or sums[-1][1] < _MIN_UPLOAD_COUNT:
             return False

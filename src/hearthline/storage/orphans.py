@@ -128,7 +128,7 @@ class OrphanMonitor:
         """Return whether `name` may be as busy as this node. The seal waits for an open port."""
         peers = self._context.peers
         is_up = name in peers.urls and name not in peers.health.avoided_names
-        is_busy = self._is_overloaded() or self._heartbeats.planner.allowances.link.is_full
+        is_busy = self._is_overloaded() or self._heartbeats.planner.allowances.is_link_full
         return is_up and is_busy and await is_port_open(peers.urls[name])
 
     async def _watch_receiver(self, name: str) -> None:
