@@ -49,6 +49,14 @@ def test_push_after_release_0_5_0_deletes_only_what_an_export_can_have(tmp_path,
     assert hub.files.keys() == {".hearthline", "adapter_config.json", "eval_results.json"}
 
 
+def test_push_after_release_0_5_0_replaces_any_file_that_the_export_has(tmp_path, monkeypatch):
+    with serve_hub(monkeypatch) as hub:
+        hub.files = {"tekken.json": b"old", ".hearthline": b"Written by hearthline export.\n"}
+        (tmp_path / "tekken.json").write_text("{}")
+        push_adapter(tmp_path)
+    assert hub.files["tekken.json"] == b"{}"
+
+
 def test_push_does_not_overwrite_a_file_of_the_owner(tmp_path, monkeypatch):
     with serve_hub(monkeypatch) as hub:
         push_adapter(tmp_path)

@@ -10,6 +10,7 @@ from peft import PeftModel, get_peft_model_state_dict
 from safetensors.torch import save_file
 from transformers import AutoModelForCausalLM, AutoTokenizer
 
+from hearthline.model import answers
 from hearthline.model.answers import Answer, AnswerGenerator, Example
 from hearthline.model.corpus.options import CorpusOptions
 from hearthline.model.presets import get_preset_directory
@@ -245,3 +246,9 @@ def test_label_that_the_template_names_is_kept_but_the_end_of_a_turn_is_not(tmp_
     examples = [Example([ord("?")], [item, end_id]) for item in label_ids]
     answers = AnswerGenerator(tmp_path, base_directory, "cpu").generate_answers(examples)
     assert answers == [Answer("?", label, "[Accept]") for label in tokens[:2]]
+
+
+def test_template_that_requires_a_system_message_still_has_delimiters():
+    tokenizer = AutoTokenizer.from_pretrained(get_preset_directory("tiny"))
+    tokenizer.chat_template = "{{ raise_exception('no system message') }}"
+    assert tokenizer.eos_token_id in answers._list_delimiter_ids(tokenizer)

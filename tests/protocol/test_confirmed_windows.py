@@ -160,12 +160,13 @@ def test_commits_stay_open_for_a_silent_node_until_it_is_down():
     machine = open_round()
     commit, _ = world.build_submission(machine.pool_id, machine.get_opening(), WORKER)
     advance_to(machine, COMMIT_DEADLINE_MS)
-    advance_to(machine, COMMIT_DEADLINE_MS + STORAGE_TIMEOUT_MS, NAMES[1:])
+    end_ms = COMMIT_DEADLINE_MS + STORAGE_TIMEOUT_MS + 750  # it may stall before its next heartbeat
+    advance_to(machine, end_ms, NAMES[1:])
     late = replace(commit, arrival_ms=COMMIT_DEADLINE_MS + 1)
     assert apply_entry(machine, late).code is ErrorCode.UNAVAILABLE
     assert isinstance(apply_entry(machine, replace(commit, arrival_ms=COMMIT_DEADLINE_MS)), Receipt)
     assert machine.get_challenge() is None
-    advance_to(machine, COMMIT_DEADLINE_MS + STORAGE_TIMEOUT_MS + TICK_MS, NAMES[1:])
+    advance_to(machine, end_ms + TICK_MS, NAMES[1:])
     assert (machine.get_status().phase, machine.get_status().extension_ms) == (Phase.REVEAL, 0)
 
 

@@ -1,6 +1,7 @@
 """Generates a model's answers to the prompts of a data file, as a user of its export would."""
 
 from collections.abc import Sequence
+from contextlib import suppress
 from itertools import takewhile
 from pathlib import Path
 from typing import Any, NamedTuple
@@ -9,6 +10,7 @@ from unicodedata import normalize
 import msgspec
 import numpy as np
 import torch
+from jinja2 import TemplateError
 from peft import PeftModel, set_peft_model_state_dict
 from safetensors.torch import load_file
 from transformers import AutoTokenizer, GenerationConfig
@@ -105,12 +107,14 @@ def _list_delimiter_ids(tokenizer: Any) -> set[int]:
             {"role": "user", "content": "Question"},
             {"role": "assistant", "content": _SAMPLE_ANSWER},
         ]
-        with explain_library_errors("cannot render the chat template"):
+        with suppress(TemplateError):  # it may require more, such as a system message
             text = tokenizer.apply_chat_template(messages, tokenize=False)
-        suffix_ids = tokenizer.encode(text.rpartition(_SAMPLE_ANSWER)[2], add_special_tokens=False)
-        token_ids.update(
-            item for item in suffix_ids if not tokenizer.decode([item], skip_special_tokens=True)
-        )
+            suffix = text.rpartition(_SAMPLE_ANSWER)[2]
+            token_ids.update(
+                item
+                for item in tokenizer.encode(suffix, add_special_tokens=False)
+                if not tokenizer.decode([item], skip_special_tokens=True)
+            )
     return token_ids - {None}
 
 

@@ -1,6 +1,7 @@
 """Uploads an export to a model repository of the Hugging Face Hub."""
 
 import re
+from collections.abc import Collection
 from pathlib import Path
 from tempfile import TemporaryDirectory
 from typing import NamedTuple
@@ -11,7 +12,7 @@ from hearthline.model.hub import access_hub
 from hearthline.protocol.errors import HearthlineError
 
 _MARKER_FILE = ".hearthline"  # a heading, and then the name of each file of the last push
-# The marker of release 0.5.0 lists no file. These are the names that its exports can have.
+# The marker of release 0.5.0 lists no file. Its export had these names, or those of the new one.
 _UNLISTED_PATTERN = re.compile(
     r"README\.md|merges\.txt|chat_template\.jinja|(adapter_model|model(-\d+-of-\d+)?)\.safetensors"
     r"|(tokenizer|spiece|sentencepiece\.bpe)\.model|.*\.tiktoken|((adapter_|generation_|tokenizer_)?"
@@ -44,7 +45,7 @@ def push_export(directory: Path, repository_id: str, message: str) -> str:
     """
     paths = {path.name: path for path in sorted(directory.iterdir())}
     with access_hub(f"the export in {directory} is complete, but pushing it failed"):
-        parent_commit, pushed_names, other_names = _read_repository(repository_id)
+        parent_commit, pushed_names, other_names = _read_repository(repository_id, paths)
         if names := other_names & paths.keys():
             raise HearthlineError(f"it would replace {min(names)!r}, which no export wrote")
         operations: list[CommitOperationAdd | CommitOperationDelete] = [
@@ -59,7 +60,7 @@ def push_export(directory: Path, repository_id: str, message: str) -> str:
     return commit.commit_url
 
 
-def _read_repository(repository_id: str) -> _Repository:
+def _read_repository(repository_id: str, export_names: Collection[str] = ()) -> _Repository:
     """Return the latest commit and its files. A first push needs an empty, private repository."""
     info = HfApi().model_info(repository_id)
     names = {sibling.rfilename for sibling in info.siblings or ()} - {".gitattributes"}
@@ -69,7 +70,7 @@ def _read_repository(repository_id: str) -> _Repository:
                 repository_id, _MARKER_FILE, revision=info.sha, cache_dir=directory
             )
             listed_names = Path(path).read_text().splitlines()[1:]
-        listed_names = listed_names or [name for name in names if _UNLISTED_PATTERN.fullmatch(name)]
+        listed_names = listed_names or [*export_names, *filter(_UNLISTED_PATTERN.fullmatch, names)]
         pushed_names = names.intersection(listed_names)
         return _Repository(info.sha, pushed_names, names - pushed_names)
     if names:

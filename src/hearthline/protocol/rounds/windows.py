@@ -186,12 +186,17 @@ class Windows:
     def is_commit_close_due(self, now_ms: int) -> bool:
         """Return whether the commit deadline is final, and the other nodes had time to close it.
 
-        They may hold timely commits. A silent one is awaited until it is down, within the margin.
+        They may hold timely commits. Within the margin, a silent one is awaited for
+        `storage_timeout_ms`, which may begin as late as its next heartbeat was due.
         """
         if self._phase is Phase.COMMIT or self._is_commit_drain_awaited():
             return False
         undrained_nodes = self._storage.get_undrained_nodes(self.deadlines.commit_deadline_ms)
-        return now_ms > self._commit_close_ms or self._get_down_nodes().issuperset(undrained_nodes)
+        timeout_ms = self._parameters.storage_timeout_ms + compute_heartbeat_lag_ms(
+            self._parameters
+        )
+        silent_nodes = set(self._storage.get_down_nodes(timeout_ms))
+        return now_ms > self._commit_close_ms or silent_nodes.issuperset(undrained_nodes)
 
     def extend_commit_window(self, end_ms: int, now_ms: int) -> None:
         """Move the commit deadline to `end_ms`, when the replays end, unless it has passed."""
