@@ -163,6 +163,40 @@ which took 8.6-10.7, 34-37 and 25.5 s. It refuses the real size on these machine
 **Question.** Version 6 replaced the reveal path, and has never been timed. Where does a quarter of the storm spend its time now, without a fault, with a site's servers killed, and with a site cut off?
 Only machines with unequal processors, links of their own and delay between sites have shown that tail. 27 machines are the fewest that keep the storm's load per machine and eight hosts per site.
 
+The quarter has 4,800 workers, 96 validators and three coordinators. It ran at 5f9651c1, with a mean of 5% of the CPU time withheld. I stopped it before `verify` had ended.
+
+| Ends at, s | Seal | Scores | Mean | Finality | 50% and 99% of the connected workers | Refused |
+|---|---|---|---|---|---|---|
+| No fault | 4.5 | 5.3 | 5.3 | 9.2 | 9.8, **10.6** | 0 |
+| A site's servers are killed 10 s before the deadline | 14.2 | 15.5 | 15.8 | 19.4 | 20.1, **25.4** | 0 |
+| A site is cut off 3.5 s before it (I had aimed at 16) | 1.6 | 8.7 | 5.0 | 9.4 | 10.1, **13.9** | 67, all begun after send-by |
+
+- **One machine set each late seal.** In round 1, the hypervisor withheld 50-60% of its time throughout. It still got 185 reveals, and received 50-77 MB/s of copies while it sent 14-21. In round 2, a slow one had a copy queue of 13 s while the mean machine was 36% busy.
+- **The step vote took 3.6-4.3 s,** on machines that were 80% busy, and validators kept 1.4 cores for a second after finality.
+- **The last tenth of the workers** waited 5 s for the mean at homes that were receiving repairs at 180 MB/s.
+- **Backups** for the cut site's validators came after 4.4 and 7 s.
+- **The restarted site got 11-38 reveals per node** in the next round, against 300, because homes were chosen only at the opening.
+
 ## With the first changes
 
 **Question.** On one machine, load balancing removes the tail of a starved node. Does it on real machines, with a site killed or cut off, and what holds the time then? Two rounds of the quarter, with a commit window of 340 s.
+
+It ran at d9a98e98 on worse machines: the hypervisor withheld 14-19% around the first deadline, and 40-70% on several. I stopped it before `verify` had ended.
+
+| Ends at, s | Seal | Scores | Mean | Finality | 50% and 99% of the connected workers | Refused |
+|---|---|---|---|---|---|---|
+| A site's servers are killed 10 s before the deadline | 33.1 | 35.1 | 34.7 | 38.1 | 38.8, **39.9** | 24, all begun after send-by |
+| A site is cut off 11 s before it | 1.2 | 2.3 | 2.4 | 6.2 | 6.8, **7.3** | 0 |
+
+**The cut site is solved, and the killed one was worse than before.** A cut also removes a third of the workers. After a kill, all of them send to 16 nodes, and this time those were saturated. The local experiment had shown none of what followed:
+
+- Referrals failed, because the worker's probe of the recommended node needed over 0.5 s.
+- Busy nodes suspected each other. They accepted 7,568 new connections in 27 s, and called working routes cut.
+- One node sent no copy for 15 s. Cancelled transfers used up the few slots that its slow loop granted, and copies that waited for those were given up and queued again.
+
+[Load balancing](load-balancing.md) has the changes that followed.
+
+## Version 6 at full size
+
+**Questions.** Does the storm reach 6 s, with the seal within 1.5? Only 99 machines have the slowest one that sets its time, and only 400 validators its step vote. And does a lost site add at most 5 s to the quarter, now that those three faults are fixed?
+Both run side by side, each with three rounds and through `verify`. The storm keeps the commit window of 480 s that it had for 0.5.0.
