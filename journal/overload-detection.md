@@ -45,13 +45,16 @@ Real nodes and the standard client on shaped links, a window of 30 s, and three 
 | Three hosts behind 40 Mbit/s, 50 uploads of 4.5 MB | 33 | 0 in three runs |
 | One host with three workers on it, 16 Mbit/s, 24 uploads | 23 | 0 in three runs |
 | One host behind nginx, 40 Mbit/s, 50 uploads | 46 | 0 in three runs |
-| One host, 4 Mbit/s, five uploads* | not run | 0 |
+| One host, 4 Mbit/s, five uploads | not run | 0 |
 | Three hosts behind 40 Mbit/s, 25 uploads that start 2 s before send-by* | not run | 0 |
 | One host, 160 Mbit/s, 100 uploads* | not run | 0 |
-| Eight senders that are too slow, beside twelve timely ones* | not run | all eight |
+| Eight senders that are too slow, beside twelve timely ones | not run | all eight |
 | 30 senders that are too slow, alone | not run | all |
 
 A star marks a single run from before the last changes to the rule.
+
+With 30 uploads of 200 kB that start at send-by behind 56% of the declared rate, some were late in 3 of 3 runs before, and in 1 of 12 after. That run was not traced.
+In a round of 150 keys on three shared cores, 30% of them with late bodies or last bytes, no upload ever lagged. The full storm was not run.
 
 ## Wrong guesses
 
