@@ -23,7 +23,7 @@ Only the last was built. The figures of the others are calculated.
 | They always share at most half | A flood holds back half of the pay, and a launch with mostly failed tests is still unequal. |
 | Their share follows the pass rate of their audits | An attacker buys passes with a few trained shards, which are paid. |
 | Their claims expire when they dilute a round | Honest claims expire with them. |
-| **One divisor until a suspect claim fails; then 25%, and 1% once they hold four round rewards** | Chosen at first. Without a flood the pay is exactly equal, and a flood holds back a bounded amount. It [held that for too long](flood-limit.md). |
+| **One divisor until a suspect claim fails; then 25%, and 1% once they hold four round rewards** | Chosen. Without a flood the pay is exactly equal, and a flood holds back a bounded amount. |
 
 A claim's amount is now money of its round, so a failed one is divided like a forfeit. That removed repricing, the debt on later budgets, and every cap on a release or a refund.
 The sum of spent, deferred and reserved amounts rises only by a round's rewards, which the simulator asserts.
@@ -41,7 +41,7 @@ I had expected the first suspect audit in round 2. It came in round 5, behind ol
 
 With a `total_budget` of four rounds and 40 new Sybils a round, the honest keys get 3,483,840, as without Sybils, in rounds 1-4. In version 5 the last rounds were paused, and untested Sybils cost a round.
 
-On new seeds, with that rule:
+On new seeds, with the rules as they are now:
 
 | Study | Result |
 |---|---|
@@ -53,7 +53,7 @@ On new seeds, with that rule:
 
 ## What it costs
 
-- The first two rounds of a flood were paid in full only when its keys had been audited. In a running pool without spare audits, that took hundreds of rounds.
+- The first two rounds of a flood are paid in full only when its keys have been audited. In a running pool without spare audits, that can take hundreds of rounds.
 - In a lasting flood, honest keys lose 1% of a full round. A period would otherwise have to keep a sample for every key that it ever paid, until the flood's last audit.
 - An honest newcomer's failed test then shares that 1%. It gets the common rate only if such updates are under 1% of the round ([open](bugs/flood-lowers-failed-tests.md)).
 - As before, a period pools its rounds' forfeits. So the bound holds for what each round adds to the spending, while a refund can move money between the rounds of one period.
@@ -65,7 +65,7 @@ These replace the pricing and the refunds of [version 5](deferred-pay.md#rules-i
 All updates of a round share the workers' part in proportion to their credit, up to the full rate. If that and the validators' pay exceed what `total_budget` leaves, both fall by one factor.
 
 Unvetted keys' failed tests are *suspect*. They get at most the opening's `max_suspect_percent` of the workers' part, or what the other updates leave of it.
-That is 100, [until audits show a flood](flood-limit.md#the-rule).
+That is 100, until a suspect award of a diluted round fails or expires. It is then 25 until those rounds' suspect claims have ended, or 1 while the suspect awards of such rounds total four `round_reward`.
 
 Once 98% of a period's other shortfall is audited, its forfeits and failed claims are refunded, less the share that the remaining suspect awards could get. That follows when their claims have ended.
 A forfeit counts for a period only up to the key's awards in it that [have not vested](bugs/refund-from-undiluted-round.md).

@@ -75,7 +75,6 @@ def replay_ledger(history):
         audits = {
             (item["target"][0], item["target"][1][0], item["is_passed"]) for item in body["audits"]
         }
-        refundable_amount += sum(body["refund_inputs"]["withheld_amounts"].values())
         for transfer in body["transfers"]:
             key, vested, forfeited = transfer["key"], transfer["vested"], transfer["forfeited"]
             accounts[key].update(pending=-vested - forfeited, vested=vested, forfeited=forfeited)
@@ -137,8 +136,6 @@ def check_claims(history):
             expected[key] = sum(item["deferred_reward"] for item in claims.pop(key, {}).values())
         description = "exactly the failed audits drop their keys' claims"
         check("vesting", dropped_amounts == expected, description, number, dropped_amounts)
-        for key, amount in body["refund_inputs"]["withheld_amounts"].items():
-            check("vesting", withhold_amount(claims[key], amount), "claims cover it", number, key)
         released_total = sum(transfer["released"] for transfer in body["transfers"])
         deferred_total = sum(update["deferred_reward"] for update in body["updates"])
         is_summed = (header["released_amount"], header["deferred_amount"]) == (
@@ -164,19 +161,6 @@ def check_claims(history):
             check("vesting", not updates, "every honest claim is released", key, list(updates))
 
 
-def withhold_amount(updates, amount):
-    """Take `amount` from a key's shared claim, then from its oldest ones. Return if they had it."""
-    shared = [item for item in updates.values() if not item["is_separate"]]
-    for update in shared[:-1]:
-        shared[-1]["deferred_reward"] += update["deferred_reward"]
-        update["deferred_reward"] = 0
-    for update in shared[-1:] + [item for item in updates.values() if item["is_separate"]]:
-        part = min(amount, update["deferred_reward"] - 1)
-        update["deferred_reward"] -= part
-        amount -= part
-    return not amount
-
-
 def check_refunds(history):
     """Bound each refund by the key's shortfall from the full rate."""
     check, shortfalls = history.check_promise, Counter()
@@ -191,7 +175,6 @@ def check_refunds(history):
             amount = reward * credit / full_credit
             amount -= update["reward"] + update["deferred_reward"]
             shortfalls[update["commit"]["key"]] += amount
-        shortfalls.update(body["refund_inputs"]["withheld_amounts"])
         for transfer in (item for item in body["transfers"] if item["refunded"]):
             shortfalls[transfer["key"]] -= transfer["refunded"]
             is_bounded = shortfalls[transfer["key"]] > -1

@@ -14,8 +14,8 @@ from benchmarks.independent.behaviors import BEHAVIORS, COPY, FORGED, HONEST, MI
 GAIN_TOLERANCE = 0.02  # of the reference's gain; the pooled gradient is rounded to int16
 PARTIAL_PAY_PERCENT = 90
 MIN_MEDIAN_KEY_COUNT = 3
-FLOOD_SUSPECT_PERCENT, MIN_SUSPECT_PERCENT = 5, 1
-MIN_FLOOD_KEY_COUNT, MIN_FLOOD_FAILURE_COUNT = 33, 4
+FLOOD_SUSPECT_PERCENT, MIN_SUSPECT_PERCENT = 25, 1
+MAX_SUSPECT_ROUND_COUNT = 4  # in `round_reward`; larger suspect claims allow MIN_SUSPECT_PERCENT
 
 
 def check_pay(history):
@@ -208,27 +208,22 @@ def price_updates(body, excluded_keys=()):
 
 
 def check_suspect_limits(history):
-    """Allow a limit on suspect claims only after many were made, and several have failed."""
-    suspect_keys, suspect_count, suspect_amount, failure_count, has_flood = set(), 0, 0, 0, False
+    """Allow a `max_suspect_percent` below 100 only after a suspect claim has failed or expired."""
+    suspect_keys, suspect_amount, has_failure = set(), 0, False
     for number, record in history.records.items():
         body, opening = record["body"], record["body"]["opening"]
-        percents = [100, FLOOD_SUSPECT_PERCENT] if has_flood else [100]
-        if has_flood and 2 * suspect_amount >= opening["parameters"]["round_reward"]:
+        percents = [100, FLOOD_SUSPECT_PERCENT] if has_failure else [100]
+        max_amount = MAX_SUSPECT_ROUND_COUNT * opening["parameters"]["round_reward"]
+        if has_failure and suspect_amount >= max_amount:
             percents.append(MIN_SUSPECT_PERCENT)
         percent, description = opening["max_suspect_percent"], "only a flood limits suspect claims"
         history.check_promise("P6", percent in percents, description, number, percent)
         for update in filter(is_suspect, body["updates"]):
             suspect_keys.add(update["commit"]["key"])
-            suspect_count += 1
             suspect_amount += update["deferred_reward"]
         failed_keys = [item["target"][1][0] for item in body["audits"] if not item["is_passed"]]
-        inputs = body["refund_inputs"]
-        failure_count += len(suspect_keys.intersection([*failed_keys, *inputs["expired_keys"]]))
-        has_flood = (
-            suspect_count >= MIN_FLOOD_KEY_COUNT and failure_count >= MIN_FLOOD_FAILURE_COUNT
-        )
-        is_allowed = inputs["withheld_amounts"].keys() <= (suspect_keys if has_flood else set())
-        history.check_promise("P6", is_allowed, description, number, inputs["withheld_amounts"])
+        ended_keys = [*failed_keys, *body["refund_inputs"]["expired_keys"]]
+        has_failure |= not suspect_keys.isdisjoint(ended_keys)
 
 
 def check_credits(history):

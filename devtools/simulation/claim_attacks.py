@@ -104,7 +104,6 @@ class ClaimAttack:
         for body in (record.body for record in records):
             for update in body.updates:
                 earned_amounts[update.commit.key] += update.reward + update.deferred_reward
-            earned_amounts.subtract(body.refund_inputs.withheld_amounts)  # `verify` needs a flood
             remaining_budget = body.opening.remaining_budget
             failure_count += sum(not audit.is_passed for audit in body.audits)
             if remaining_budget is None or remaining_budget >= _ROUND_REWARD:
@@ -124,9 +123,7 @@ def main() -> int:
         attack = ClaimAttack(seed, *flood_factor)
         attack.run_rounds()
         violations = list(attack.list_violations())
-        records = attack.study.records
-        count = sum(bool(record.body.refund_inputs.withheld_amounts) for record in records)
-        print(f"seed {seed}: {len(records)} rounds, {count} floods, {violations[:3]}", flush=True)
+        print(f"seed {seed}: {len(attack.study.records)} rounds, {violations[:3]}", flush=True)
         failure_count += bool(violations)
     return int(failure_count > 0)
 

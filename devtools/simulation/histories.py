@@ -177,7 +177,6 @@ def list_decisions(record: RoundRecord) -> Iterator[str]:
         yield from (f"standing {update.standing}", f"screened {update.is_screened}")
     yield from ("released" if item.released else item.reason.value for item in body.transfers)
     yield from ("expired claim" for _ in body.refund_inputs.expired_keys)
-    yield from ("withheld claim" for _ in body.refund_inputs.withheld_amounts)
     yield from ("false accuser" for audit in body.audits for _ in audit.false_accusers)
 
 

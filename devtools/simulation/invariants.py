@@ -121,7 +121,6 @@ def _compute_expected_change(record: RoundRecord | None, deposited_amount: int) 
     earned_amount += sum(item.refunded + item.released - item.forfeited for item in body.transfers)
     deferred_amount = sum(update.deferred_reward for update in body.updates)
     deferred_amount -= sum(body.refund_inputs.expired_amounts)
-    deferred_amount -= sum(body.refund_inputs.withheld_amounts.values())
     return LedgerTotals(
         spent=earned_amount + sum(result.reward for result in body.validators),
         pending=earned_amount - sum(transfer.vested for transfer in body.transfers),

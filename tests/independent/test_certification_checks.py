@@ -16,7 +16,6 @@ from devtools.simulation import world
 from hearthline.protocol.entries import AddData
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.protocol.test_claim_refunds import DIVERGED_COPY, run_mixed_round
-from tests.protocol.test_floods import run_until_limited
 from tests.support.certification import WORKERS, CertifyingPool
 from tests.support.simulation import create_pool
 
@@ -172,17 +171,15 @@ def test_claim_that_is_dropped_without_a_failed_audit_is_reported(tmp_path):
     assert history.violations
 
 
-@pytest.mark.parametrize("percent", [5, 1])
+@pytest.mark.parametrize("percent", [25, 1])
 def test_limit_on_suspect_claims_without_a_flood_is_reported(tmp_path, percent):
-    study = run_until_limited([DIVERGED_COPY] * 2)
+    study = run_mixed_round(DIVERGED_COPY)
     study.run_remaining_audits()
     pay_checks.check_suspect_limits(history := build_history(tmp_path, study))
-    ledger_checks.check_claims(history)
-    ledger_checks.check_refunds(history)
     openings = [record["body"]["opening"] for record in history.records.values()]
-    assert {item["max_suspect_percent"] for item in openings} == {100, 5}
+    assert {item["max_suspect_percent"] for item in openings} == {100, 25}
     assert not history.violations
-    openings[1]["max_suspect_percent"] = percent
+    openings[1 if percent == 25 else -1]["max_suspect_percent"] = percent
     pay_checks.check_suspect_limits(history)
     assert history.violations
 

@@ -27,6 +27,8 @@ from tests.support.operations import sign_record
 from tests.support.simulation import create_pool
 
 KEYS, SYBILS = world.build_keys("worker", 8), world.build_keys("sybil", 16)
+FLOOD_KEYS = world.build_keys("flood", 100)
+FULL_SHARE = 9 * 10**5 // len(KEYS)
 TRAINING = TrainingConfig(shard_sequence_count=8192)  # so that a round replays no update in time
 
 
@@ -181,7 +183,6 @@ def raise_refunds(transfers):
         (None, "refund_inputs.has_separate_claims", lambda _: False, "share audits"),
         (None, "refund_inputs.waived_claims", lambda _: ((KEYS[0], 1, 1),), "no waived claim"),
         (None, "refund_inputs.prepaid_amounts", lambda _: {KEYS[0]: -1}, "negative"),
-        (None, "refund_inputs.withheld_amounts", lambda _: {SYBILS[0]: 1}, "withheld_amounts"),
         (None, "refund_inputs.prepaid_amounts", lambda _: {KEYS[0]: 1}, "no restore"),
         (None, "opening.max_suspect_percent", lambda _: 99, "max_suspect_percent"),
         ("expired_keys", "refund_inputs.claim_period_indexes", lambda _: (7,), "repriced periods"),
@@ -200,3 +201,44 @@ def test_verify_rejects_a_forged_refund_input(flooded_study, field, path, change
         return field is None or getattr(inputs, field)
 
     assert expected in forge_record(flooded_study, is_selected, path, change)
+
+
+def run_until_refund(is_flood_known):
+    """Run a flood of failed tests until the first refund, which false pending updates cause.
+
+    Return the study, the flood's record, an honest key, and the sum of its claim and its refund.
+    """
+    options = {"full_reward_worker_count": 4, "round_reward": 10**6, "certification_size": 2}
+    training = TrainingConfig(shard_sequence_count=256)
+    pool = create_pool(8, plateau_rounds=0, replays_per_validator=4, training=training, **options)
+    pool.vet_workers(KEYS)
+    study, works = PayStudy(pool), dict.fromkeys(KEYS, HONEST_WORK)
+    if is_flood_known:
+        study.run_round(dict.fromkeys(world.build_keys("first-flood", 40), DIVERGED_COPY))
+        study.run_round({})
+    flood = dict.fromkeys(FLOOD_KEYS, DIVERGED_COPY) | dict.fromkeys(SYBILS[:8], FALSE_WORK)
+    record = study.run_round(works | dict.fromkeys(KEYS[:4], DIVERGED_WORK) | flood)
+    claims = {item.commit.key: item.deferred_reward for item in record.body.updates}
+    key = max(KEYS, key=claims.get)
+    while not study.records[-1].header.refunded_amount:
+        assert len(study.records) < 30
+        study.run_round(works)
+    assert len(pool.machine.pool.vesting.claims) > len(FLOOD_KEYS) // 2
+    refund = sum(item.refunded for item in study.records[-1].body.transfers if item.key == key)
+    return study, record, key, claims[key] + refund
+
+
+def test_known_flood_of_failed_tests_delays_only_a_quarter_of_the_refunds():
+    study, record, key, amount = run_until_refund(is_flood_known=True)
+    assert record.body.opening.max_suspect_percent == 25
+    assert amount >= 0.75 * FULL_SHARE - 10
+    finish_audits(study)
+    expected = FULL_SHARE * (1 + sum(bool(item.body.updates) for item in study.records[3:]))
+    assert study.vested_amounts[key] == pytest.approx(expected, abs=50)
+    assert not study.sum_vested(FLOOD_KEYS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flood-delays-honest-pay")
+def test_flood_of_failed_tests_does_not_delay_the_refund_of_other_claims():
+    *_, amount = run_until_refund(is_flood_known=False)
+    assert amount == pytest.approx(FULL_SHARE, abs=10)

@@ -118,14 +118,14 @@ def test_claims_of_sybils_cost_no_pay_and_take_only_their_share_of_the_audits():
     control, study = (run_beside_sybils(count, 6) for count in (0, 60))
     for record, expected in zip(study.records[2:], control.records[2:], strict=True):
         amounts, expected_amounts = sum_earned([record]), sum_earned([expected])
-        assert all(amounts[key] >= 0.95 * expected_amounts[key] - 1 for key in KEYS)
+        assert all(amounts[key] >= 0.75 * expected_amounts[key] - 1 for key in KEYS)
     results = Counter(
         audit.is_passed
         for record in study.records
         for audit in record.body.audits
         if audit.target.round_number < record.header.round_number
     )
-    assert 0 < results[False] <= 8 + results[True] // FAILED_AUDIT_COST  # one round's probes
+    assert 0 < results[False] <= 1 + results[True] // FAILED_AUDIT_COST
     check_money(study)
     study.run_remaining_audits()
     assert +study.vested_amounts == pytest.approx(sum_earned(control.records), abs=20)

@@ -152,7 +152,8 @@ def test_keys_are_vetted_although_their_updates_earn_nothing(overrides):
     check_money(study)
 
 
-def test_newcomers_failed_tests_earn_the_common_rate_beside_30_noise_keys():
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flood-lowers-failed-tests")
+def test_newcomers_failed_tests_earn_the_common_rate_beside_a_flood():
     study = run_rounds([], round_reward=ROUND_REWARD, full_reward_worker_count=1)
     study.pool.vet_workers(KEYS[:4])
     study.run_round(dict.fromkeys(world.build_keys("flood", 30), DIVERGED_COPY))

@@ -71,9 +71,7 @@ class ClaimHistory:
 
     def sum_certain_amounts(self) -> int:
         """Return the least that can be deferred, unless rounds were lost."""
-        keys = {*self._shared, *self._separate}.difference(
-            self._uncertain_rounds, self._restored_keys
-        )
+        keys = {*self._shared, *self._separate}.difference(self._uncertain_rounds)
         return sum(map(self._sum_claims, keys)) + self._waived_amounts.total()
 
     def count_claims(self) -> int:
@@ -213,31 +211,6 @@ class ClaimHistory:
                 self._remove_claims(key)
             elif not self._remove_refuted_claims(key, amount or 0, last_waived_round):
                 yield f"no claim of {key} can expire"
-
-    def withhold_amounts(self, body: RoundBody, proven_keys: Set[PublicKey]) -> Iterator[str]:
-        """Lower each key's shared claim, and then its oldest ones, by what a flood withholds."""
-        for key, amount in body.refund_inputs.withheld_amounts.items():
-            is_version_5 = body.opening.protocol_version == v5.VERSION
-            if is_version_5 or key in proven_keys or not 0 < amount < self._sum_claims(key):
-                yield f"no suspect claim of {key} can lose {amount}"
-            elif key in self._uncertain_rounds or key in self._restored_keys:
-                self._restored_keys.add(key)  # which of its claims has lost `amount` is unknown
-            else:
-                self._lower_claims(key, amount)
-
-    def _lower_claims(self, key: PublicKey, amount: int) -> None:
-        """Each claim keeps 1 unit. One audit covers all shared awards, so one holds their sum."""
-        awards, separate_amounts = self._shared[key], self._separate[key]
-        if awards:
-            total_amount = sum(award.amount for award in awards)
-            part = min(amount, total_amount - 1)
-            awards[:] = [RecordedAward(award.round_number, 0) for award in awards]
-            awards[-1] = RecordedAward(awards[-1].round_number, total_amount - part)
-            amount -= part
-        for number, claim_amount in separate_amounts.items():
-            part = min(amount, max(0, claim_amount - 1))
-            separate_amounts[number] -= part
-            amount -= part
 
     def _release_waived_amounts(
         self, releases: list[Transfer], proven_keys: Set[PublicKey], last_round: int

@@ -92,8 +92,6 @@ class RefundHistory:
             yield from _compare_refunds(body, ledger.issue_refunds(number, inputs).items())
         elif ledger is not None:
             _add_updates(ledger, body, shortfalls, separate_passes)
-            if ledger.limit_flood(lambda: inputs.withheld_amounts) != inputs.withheld_amounts:
-                yield "withheld_amounts exceed what a flood's suspect claims lose"
             yield from _check_periods(ledger, body, tranches, claims)
             refunds = ledger.issue_refunds(number, _SEED, inputs)
             yield from _compare_refunds(body, ((x.target.shard.worker, x.amount) for x in refunds))
@@ -101,7 +99,6 @@ class RefundHistory:
             inputs.max_amount or inputs.claim_amount
         ):
             yield "the refunds have a max_amount or claim_amount, which only version 5 has"
-        self.shortfalls.update(inputs.withheld_amounts)
         for update, shortfall in zip(body.updates, shortfalls, strict=True):
             if shortfall and (update.reward or update.deferred_reward):
                 self.shortfalls[update.commit.key] += shortfall
@@ -110,7 +107,6 @@ class RefundHistory:
     def _check_bounds(self, body: RoundBody) -> Iterator[str]:
         inputs = body.refund_inputs
         self.refundable_amount += inputs.claim_amount + sum(inputs.expired_amounts)
-        self.refundable_amount += sum(inputs.withheld_amounts.values())
         for transfer in body.transfers:
             key, shortfall = transfer.key, self.shortfalls.pop(transfer.key, 0)
             if transfer.refunded > shortfall:

@@ -263,8 +263,7 @@ class PendingAmounts:
         yield from self._claims.add_claims(body, lambda key: key in named_keys or is_proven(key))
         has_waiver = any(item.reason is TransferReason.AUDIT_WAIVED for item in body.transfers)
         has_waiver |= self._claims.has_waived_amounts and record.header.abandon_reason is None
-        has_flood = inputs.expired_keys or inputs.expired_amounts or inputs.withheld_amounts
-        if has_flood or inputs.waived_claims or has_waiver:
+        if inputs.expired_keys or inputs.expired_amounts or inputs.waived_claims or has_waiver:
             proven_keys = self._established.list_proven_keys().union(
                 named_keys if body.opening.protocol_version > v5.VERSION else (),
                 (item.key for item in body.transfers if item.reason.is_proof),
@@ -275,7 +274,6 @@ class PendingAmounts:
             paid_keys = [item.commit.key for item in body.updates if item.reward]
             paid_keys += (x.key for x in body.transfers if not (x.refunded or _is_waived_claim(x)))
             yield from self._claims.expire_claims(body, proven_keys.union(self.amounts, paid_keys))
-            yield from self._claims.withhold_amounts(body, proven_keys)
         yield from check_standings(self._established, record)
         for key in sorted(self._ejected_keys.intersection(body.opening.validators)):
             yield f"validator {key} is drawn, although an earlier round ejected it"

@@ -10,7 +10,6 @@ from hearthline.protocol.committees.audits import (
     compute_settlement_margin,
 )
 from hearthline.protocol.crypto import PublicKey
-from hearthline.protocol.ledger.backlog import count_first_audits
 from hearthline.protocol.ledger.pending import (
     AccountId,
     AccountIndex,
@@ -25,7 +24,6 @@ from hearthline.protocol.records import RoundOpening
 # waits 40% as long. With more, new keys that fail delay the others more (journal/audit-order.md).
 FIRST_AUDIT_PRIORITY_FACTOR = 16
 _DISPUTE_BUDGET_DIVISOR = 4  # colluders can dispute every sample that they are drawn for
-_MAX_PROBE_COUNT = 8  # per round, and at most half of its audits
 
 
 def list_audit_queue(
@@ -34,25 +32,20 @@ def list_audit_queue(
     """Return disputed samples, then unfinished audits, then the rest by amount times squared age.
 
     The age lets a small amount of a departed key overtake the growing amounts of active ones.
-    An amount for whose audit a refund waits counts with its key's shortfall.
     Postponed audits wait while there are others. Each one also lowers the priority of other updates
     of its round, whose model may be lost. Suspect claims of unproven keys cost nothing to make, so
     only as many keep their rank as `suspect_credit` covers. The others get spare audits.
-    Those that hold much of other keys' pay are probes, and go first until they show a flood.
+    While they may dilute a whole round, one of them goes first, to show a flood early.
     """
     accounts, number = ledger.accounts | ledger.claims, opening.round_number
     postponed = (account for account in accounts.values() if account.retry_round > number)
     postponed_counts = Counter(account.audit_target.round_number for account in postponed)
     audited_keys = {*proven_keys, *ledger.failed_keys}
-    period = ledger.refunds.find_waiting_period()
 
     def get_priority(account_id: AccountId) -> tuple[bool, int]:
         account = accounts[account_id]
         tranche = account.next_tranche
-        amount = tranche.amount
-        if period and tranche.first_round <= period.last_round:
-            amount += claim.shortfall if (claim := period.claims.get(get_key(account_id))) else 0
-        priority = max(1, amount) * (number - tranche.first_round) ** 2
+        priority = max(1, tranche.amount) * (number - tranche.first_round) ** 2
         if not (account.held or get_key(account_id) in audited_keys):
             priority *= FIRST_AUDIT_PRIORITY_FACTOR
         postponed_count = postponed_counts.get(tranche.samples[0].round_number, 0)
@@ -71,15 +64,14 @@ def list_audit_queue(
     suspect_ids: list[AccountId] = []
     pending_keys = AccountIndex(ledger.accounts)  # whose claims follow the audit of their account
     suspect_quota = compute_suspect_quota(opening, ledger.suspect_credit, ledger.false_claim_count)
-    probed_keys = ledger.refunds.list_probed_keys()
-    probe_count = min(max(1, count_first_audits(opening) // 2), _MAX_PROBE_COUNT)
+    needs_probe = opening.get_max_suspect_percent() == 100 and ledger.refunds.awaits_suspects
     for account_id in [item for item in ranking if item not in first_ids]:
         account = accounts[account_id]
         is_suspect = account.is_suspect and get_key(account_id) not in proven_keys
         if is_suspect and (account.in_audit or get_key(account_id) not in pending_keys):
             is_suspect, suspect_quota = suspect_quota <= 0, suspect_quota - 1
-            if probe_count and get_key(account_id) in probed_keys:
-                first_ids[account_id], probe_count = None, probe_count - 1
+            if needs_probe and not is_suspect:
+                first_ids[account_id], needs_probe = None, False
                 continue
         (suspect_ids if is_suspect and not account.in_audit else main_ids).append(account_id)
     return [*first_ids, *_interleave_queue(accounts, main_ids, number), *suspect_ids]

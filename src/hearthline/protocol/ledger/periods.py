@@ -1,8 +1,7 @@
 """Consecutive diluted rounds, and how their forfeits are divided among the remaining keys."""
 
 import itertools
-from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -15,7 +14,6 @@ from hearthline.protocol.slices import iterate_slices
 # Of a period's shortfall, this share may still await audits when it is refunded. Forfeits of up to
 # this share of its awards return to the budget, because a refund costs departed keys' audits.
 NEGLIGIBLE_PERCENT = 2
-FLOOD_SUSPECT_PERCENT = 5  # of a period's awards, which a flood's suspect claims may keep
 
 # Whether a key has an unaudited amount from the given round or an earlier one.
 AuditPredicate = Callable[[PublicKey, int], bool]
@@ -63,25 +61,10 @@ class DilutedPeriod(msgspec.Struct):
     suspect_claims: dict[str, RefundClaim] = {}
     suspect_amount: int = 0  # of `awarded_amount`
     max_suspect_amount: int = 0  # with their refunds, unless the others have the full rate
-    is_flooded: bool = False  # audits have shown a flood, and the suspect claims are limited
+    has_failed_suspect: bool = False
     has_new_pay: bool = True  # awards or refunds, since it was last audited
     are_suspects_audited: bool = False
     is_restored: bool = False  # from a backup, so a lost round may have refunded it
-
-    @property
-    def awaits_suspects(self) -> bool:
-        """Whether its suspect awards may still fail."""
-        return bool(self.suspect_claims) and not self.are_suspects_audited
-
-    @property
-    def has_waiting_refunds(self) -> bool:
-        """Whether a refund waits for the audits of its pay."""
-        return self.has_new_pay and not _is_negligible(self.forfeited_amount, self.awarded_amount)
-
-    @property
-    def flood_amount(self) -> int:
-        """What its suspect awards may keep in a flood."""
-        return self.awarded_amount * FLOOD_SUSPECT_PERCENT // 100
 
     def iterate_claims(self) -> Iterator[tuple[PublicKey, RefundClaim]]:
         """Yield the items of `claims`, then those of `suspect_claims`."""
@@ -116,7 +99,7 @@ class DilutedPeriod(msgspec.Struct):
         self.forfeited_amount += later.forfeited_amount
         self.suspect_amount += later.suspect_amount
         self.max_suspect_amount += later.max_suspect_amount
-        self.is_flooded |= later.is_flooded
+        self.has_failed_suspect |= later.has_failed_suspect
         self.has_new_pay |= later.has_new_pay
 
     def vest_claims(self, key: PublicKey, amount: int) -> int:
@@ -130,35 +113,13 @@ class DilutedPeriod(msgspec.Struct):
 
     def forfeit_claims(self, key: PublicKey, amount: int) -> int:
         """End the claims of `key`, and return the part of its forfeited `amount` beyond them."""
+        self.has_failed_suspect |= key in self.suspect_claims
         for claims in (self.suspect_claims, self.claims):
             if claim := claims.pop(key, None):
                 part = min(amount, claim.amount - claim.vested_amount)
                 self.forfeited_amount += part
                 amount -= part
         return amount
-
-    def limit_suspect_claims(self, max_amounts: Mapping[PublicKey, int]) -> Counter[PublicKey]:
-        """Turn what suspect awards hold beyond `flood_amount` into forfeits, and return it by key.
-
-        Each key loses at most its item of `max_amounts`. That becomes a shortfall, as if its round
-        had had the limit, and no more is taken than the other keys' refunds need.
-        """
-        claims = self.suspect_claims
-        amounts = {key: claim.amount - claim.vested_amount for key, claim in claims.items()}
-        total_amount, shortfall = sum(amounts.values()), _sum_claims(self.claims.values())[1]
-        excess = min(total_amount - self.flood_amount, shortfall - self.forfeited_amount)
-        withheld_amounts: Counter[PublicKey] = Counter()
-        for key, amount in amounts.items() if excess > 0 else ():
-            if (part := min(excess * amount // total_amount, max_amounts.get(key, 0))) > 0:
-                withheld_amounts[key], claim = part, claims[key]
-                claims[key] = replace(
-                    claim, amount=claim.amount - part, shortfall=claim.shortfall + part
-                )
-        self.forfeited_amount += withheld_amounts.total()
-        self.suspect_amount -= withheld_amounts.total()
-        self.max_suspect_amount = min(self.max_suspect_amount, self.flood_amount)
-        self.is_flooded = True
-        return withheld_amounts
 
     def is_audited(self, has_claim: AuditPredicate, awaits_audit: AuditPredicate) -> bool:
         """Return whether the shortfall of the keys that await an audit of it is negligible."""

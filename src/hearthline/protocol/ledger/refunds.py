@@ -7,31 +7,23 @@ refund is pending like an award, with a sample in proportion to the shortfalls. 
 therefore expects no refund, and a refund costs only what its period has already awarded.
 """
 
-from collections import Counter
-from collections.abc import Callable, Iterator, Mapping, Sequence
+from collections.abc import Iterator, Mapping, Sequence
 
 import msgspec
 
 from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey, Seed
-from hearthline.protocol.ledger.periods import (
-    FLOOD_SUSPECT_PERCENT,
-    AuditPredicate,
-    Award,
-    DilutedPeriod,
-)
+from hearthline.protocol.ledger.periods import AuditPredicate, Award, DilutedPeriod
 from hearthline.protocol.ledger.tranches import DRAW_LIMIT
-from hearthline.protocol.ledger.transfers import Transfer, TransferReason
+from hearthline.protocol.ledger.transfers import Transfer
 from hearthline.protocol.sampling import draw_integers
 
 PERIOD_CHANGE_PERCENT = 5  # a larger change of the number of awards starts a new period
 MAX_PERIOD_COUNT = 4  # from which such a change starts none: each period holds a sample per key
 MAX_AUDITED_PERIOD_COUNT = 2  # of one kind; further ones are merged
-# Suspect awards are free, and the others' refunds wait for their audits. They are a flood if more
-# than MAX_PROBED_KEY_COUNT keys have one, and `RefundLedger.flood_score` reaches FLOOD_SCORE.
-MAX_PROBED_KEY_COUNT, FLOOD_SCORE = 32, 4
-PASSED_SUSPECT_SCORE = -4  # a failure scores 1, so the score falls while over a fifth are honest
-MIN_SUSPECT_PERCENT = 1  # of a round, while a flood holds half of `round_reward`
+# Suspect awards are free, and the others' refunds wait for their audits. Once one has failed, they
+# share only this part of a round, and the smaller one if they hold so many round rewards.
+FLOOD_SUSPECT_PERCENT, MIN_SUSPECT_PERCENT, MAX_SUSPECT_ROUND_COUNT = 25, 1, 4
 
 
 class RefundInputs(msgspec.Struct, frozen=True):
@@ -48,7 +40,6 @@ class RefundInputs(msgspec.Struct, frozen=True):
     # (key, audited round, amount) of each claim that now awaits its key's first passed audit.
     waived_claims: tuple[tuple[PublicKey, int, int], ...] = ()
     has_separate_claims: bool = False  # each of the round's claims gets its own audit
-    withheld_amounts: dict[str, int] = {}  # by key: taken from its suspect claims in a flood
 
 
 class RefundLedger(msgspec.Struct):
@@ -59,7 +50,6 @@ class RefundLedger(msgspec.Struct):
     prepaid_amounts: dict[str, int] = {}
     # (round, key, amount) of the restored periods' refunds since the last settlement.
     restored_refunds: list[tuple[int, str, int]] = []
-    flood_score: int = 0  # of the audits of the periods' suspect awards
 
     @property
     def reserved_amount(self) -> int:
@@ -67,50 +57,18 @@ class RefundLedger(msgspec.Struct):
         return sum(period.forfeited_amount for period in self.periods)
 
     @property
-    def has_flood(self) -> bool:
-        """Whether audits have shown a flood that `limit_flood` has not yet limited."""
-        periods = [period for period in self.periods if period.awaits_suspects]
-        return (
-            self.flood_score >= FLOOD_SCORE
-            and sum(len(period.suspect_claims) for period in periods) > MAX_PROBED_KEY_COUNT
-            and not all(period.is_flooded for period in periods)
-        )
+    def awaits_suspects(self) -> bool:
+        """Whether a period's suspect awards may still fail."""
+        return any(item.suspect_claims and not item.are_suspects_audited for item in self.periods)
 
     def compute_max_suspect_percent(self, round_reward: int) -> int:
         """Return `RoundOpening.max_suspect_percent` of the next round."""
         periods = [period for period in self.periods if not period.are_suspects_audited]
-        if not any(period.is_flooded for period in periods):
+        if not any(period.has_failed_suspect for period in periods):
             return 100
-        amount = sum(min(period.suspect_amount, period.max_suspect_amount) for period in periods)
-        return FLOOD_SUSPECT_PERCENT if 2 * amount < round_reward else MIN_SUSPECT_PERCENT
-
-    def find_waiting_period(self) -> DilutedPeriod | None:
-        """Return the oldest period with forfeits that are refunded once its audits have ended."""
-        return next((period for period in self.periods if period.has_waiting_refunds), None)
-
-    def list_probed_keys(self) -> set[PublicKey]:
-        """Return the keys whose suspect awards hold more of other keys' pay than a flood's may."""
-        periods = [period for period in self.periods if period.awaits_suspects]
-        if any(period.is_flooded for period in periods):
-            return set()
-        periods = [
-            item for item in periods if item.claims and item.suspect_amount > item.flood_amount
-        ]
-        return {key for period in periods for key in period.suspect_claims}
-
-    def limit_flood(self, get_max_amounts: Callable[[], Mapping[PublicKey, int]]) -> dict[str, int]:
-        """End a round's audits. If they show a flood, return what each suspect key's claims lose.
-
-        `get_max_amounts` returns the most that each key's claims can lose.
-        """
-        amounts: Counter[PublicKey] = Counter()
-        periods = [period for period in self.periods if period.awaits_suspects]
-        if self.has_flood:
-            max_amounts, self.flood_score = Counter(get_max_amounts()), 0
-            for period in (item for item in periods if not item.is_flooded):
-                amounts += period.limit_suspect_claims(max_amounts - amounts)
-        self.flood_score = min(max(0, self.flood_score), FLOOD_SCORE) if periods else 0
-        return dict(amounts)
+        amount = sum(period.suspect_amount for period in periods)
+        has_room = amount < MAX_SUSPECT_ROUND_COUNT * round_reward
+        return FLOOD_SUSPECT_PERCENT if has_room else MIN_SUSPECT_PERCENT
 
     def add_awards_in_slices(
         self,
@@ -144,9 +102,7 @@ class RefundLedger(msgspec.Struct):
         rounds, so its pay counts for the oldest periods, even if an undiluted round has awarded it.
         """
         amount, number = transfer.vested, transfer.audited_round
-        periods, is_release = self.periods, transfer.released > 0
-        if is_release and transfer.reason is TransferReason.AUDIT_PASSED:
-            self.flood_score += PASSED_SUSPECT_SCORE * self._is_suspect(transfer.key)
+        periods = self.periods
         if is_separate:
             own_periods = [x for x in periods if x.first_round <= number <= x.last_award_round]
             # Shared pay of the other periods may have been counted for this award.
@@ -156,7 +112,6 @@ class RefundLedger(msgspec.Struct):
 
     def forfeit_claims(self, key: PublicKey, amount: int) -> None:
         """End the claims of `key`, and attribute its forfeited `amount` to the latest periods."""
-        self.flood_score += self._is_suspect(key)
         for period in reversed(self.periods):
             amount = period.forfeit_claims(key, amount)
 
@@ -216,9 +171,6 @@ class RefundLedger(msgspec.Struct):
         if not any(period.is_restored for period in self.periods):
             self.prepaid_amounts = {}
         return refunds
-
-    def _is_suspect(self, key: PublicKey) -> bool:
-        return any(key in item.suspect_claims and item.awaits_suspects for item in self.periods)
 
     def _iterate_restored_shortfalls(self) -> Iterator[tuple[PublicKey, int]]:
         for period in (item for item in self.periods if item.is_restored):

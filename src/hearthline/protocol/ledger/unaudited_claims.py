@@ -1,7 +1,7 @@
-"""Claims that change without an audit: those of waived rounds, and those of a flood."""
+"""Claims that will get no audit: those of waived rounds, and those that expire in a flood."""
 
 from collections import Counter
-from collections.abc import Callable, Mapping, Set
+from collections.abc import Callable, Set
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
@@ -23,7 +23,6 @@ class EndedClaims:
     transfers: list[Transfer] = field(default_factory=list)
     expired_amounts: Counter[PublicKey] = field(default_factory=Counter)
     waived_claims: list[tuple[PublicKey, int, int]] = field(default_factory=list)
-    withheld_amounts: dict[PublicKey, int] = field(default_factory=dict)
     has_waived_dispute: bool = False
 
 
@@ -50,40 +49,7 @@ def end_unaudited_claims(
         ledger.refunds.forfeit_claims(key, amount)
     for key, _, _ in ended.waived_claims:
         ledger.refunds.drop_suspect_claims(key)
-    ended.withheld_amounts = ledger.refunds.limit_flood(
-        lambda: _sum_flood_claims(ledger, is_proven)
-    )
-    if ended.withheld_amounts:
-        _withhold_amounts(ledger, ended.withheld_amounts)
     return ended
-
-
-def _sum_flood_claims(
-    ledger: VestingLedger, is_proven: Callable[[PublicKey], bool]
-) -> dict[PublicKey, int]:
-    """Return what each unproven key's claims can lose. Each keeps 1 unit, and so its audit.
-
-    A claim with two tranches keeps all, since the records do not show where they are divided.
-    """
-    amounts: Counter[PublicKey] = Counter()
-    kept_keys = set()
-    for claim_id, claim in ledger.claims.items():
-        amounts[key := get_key(claim_id)] += max(0, claim.amount - 1)
-        if claim.dispute or (claim.in_audit and claim.unaudited):
-            kept_keys.add(key)
-    return {key: item for key, item in amounts.items() if not (key in kept_keys or is_proven(key))}
-
-
-def _withhold_amounts(ledger: VestingLedger, amounts: Mapping[PublicKey, int]) -> None:
-    """Take each of `amounts` from its key's shared claim, and then from its oldest ones."""
-    index = AccountIndex(ledger.claims, CLAIM_SUFFIX)
-    for key, amount in amounts.items():
-        ledger.deferred_amount -= amount
-        remaining_amount = amount
-        for tranche in (ledger.claims[item].next_tranche for item in index.list_ids(key)):
-            part = min(remaining_amount, max(0, tranche.amount - 1))
-            tranche.amount -= part
-            remaining_amount -= part
 
 
 def _waive_claim(

@@ -168,7 +168,6 @@ def _build_refund_inputs(pool: PoolState, pay: RoundPay, ended: EndedClaims) -> 
         expired_amounts=tuple(ended.expired_amounts.values()),
         waived_claims=tuple(ended.waived_claims),
         has_separate_claims=not pay.separate_keys.isdisjoint(deferred_keys),
-        withheld_amounts=ended.withheld_amounts,
     )
 
 
