@@ -1,4 +1,6 @@
 import contextlib
+import glob
+from pathlib import Path
 
 import numpy as np
 import pytest
@@ -130,7 +132,11 @@ async def test_candidates_are_stored_during_the_vote_and_the_loser_is_deleted(
 
     def list_digests(pattern):
         directories = map(cluster.pool.get_node_directory, cluster.names)
-        return {path.name for item in directories for path in item.glob(f"blobs-v1/{pattern}/*")}
+        return {  # unlike `Path.glob`, this skips a directory that a node deletes meanwhile
+            Path(path).name
+            for item in directories
+            for path in glob.glob(f"blobs-v1/{pattern}/*", root_dir=item)
+        }
 
     earlier_digests = list_digests(durable)
     await cluster.reveal_before_seal(2, step_candidates=(600, 1200))
