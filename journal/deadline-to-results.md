@@ -39,6 +39,17 @@ The final batch takes 0.08-0.11 s in both. Its profile is flat: the hash, the ev
 
 [Validators that are gone](avoided-validators.md) have their own entry.
 
+## A failed node with delayed reveals
+
+If a node's last heartbeat had a reveal that was unlogged for 1 s, its failure held the seal for 10 s, [so that its workers could move](upload-clocks.md). The wait ended early only once every commitment was revealed, which the storm's attackers prevent.
+In the workers' records of four real rounds, 10-15 of 22-24 nodes had such a reveal 2.25 s before the deadline, when the storm's host fails. So about every second crash would have put the seal at 8 s.
+
+After send-by, the heartbeat now names those reveals, and every upload that began by send-by. The wait ends once the log has them all. It stays at 10 s with more than 32 keys, with uploads in a queue or on a full link, or if a named key's move fails.
+An upload that began after send-by, and was not delayed, no longer gains from the wait for others. It has the 2 s that it has at any other node.
+
+**The gain is barely measured.** In six runs of `unequal_sites` on an overloaded machine, the failed node had named keys once: five, and the wait ended after 8.0 s instead of 10.
+With a failed node at 3-5% of a core, three of six runs still sealed after 7.2-8.1 s; the one that I traced had delayed uploads. Four runs with the old rule never had the condition.
+
 ## What failed
 
 - I first closed every nearly complete wave at the deadline. With 400 validators and 60 workers, the rest was a wave with too few reporters for a dispute. Its longer grace let silent colluders add 1.16 s instead of 0.2.
@@ -57,4 +68,4 @@ The final batch takes 0.08-0.11 s in both. Its profile is flat: the hash, the ev
 ## What stands in the way
 
 The step vote is compute, and has most of the time after the seal. Before it, each step takes two to four times its append on machines that are 60-90% busy.
-A silent host holds the seal for 1.05 s, and for up to 10 s from its last heartbeat if that reported delayed reveals.
+A silent host holds the seal for 1.05 s, or until its delayed reveals have moved.

@@ -27,7 +27,7 @@ A link is *full* from 80% of its capacity until under 60%. The capacity is `stor
 Below an eighth, most hosts must report congestion, as before; a single host has [a rule of its own](bugs/single-host-overload-loses-reveals.md).
 It is also full while [uploads lag together](overload-detection.md), which has replaced a rule for a constant rate.
 
-A node's heartbeats say whether it has delayed reveals. If it then fails, the seal waits twice the retry margin, so that their workers can register at another node, even one that has closed.
+A node's heartbeats say whether it has delayed reveals. If it then fails, the seal waits twice the retry margin, so that their workers can register at another node, even one that has closed. That [ends early](deadline-to-results.md#a-failed-node-with-delayed-reveals) if it has named them.
 The seal skips a node only for a probe that began after the deadline. The commits stay open for a silent node until it is down, within `failover_ms`, and for a live one up to `drain_timeout_ms`.
 
 ## Options
