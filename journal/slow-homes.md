@@ -43,7 +43,7 @@ With a slow link instead, three rounds each showed no difference beyond their no
 
 A node's backlog is its unacknowledged responses over its mean rate since the first one. The current rate would count a few slow workers as a long backlog.
 Above 1.25 times the peers' median plus 0.8 s, it refuses the responses that have not started, and resets those with the least progress. Workers then take their next node, as after any failure.
-It keeps eight started responses and all that are half done. A peer that is silent, lacks the mean or has no rate yet counts as infinitely slow, so doubt moves nobody.
+It keeps eight started responses and all that are half done. A rejected response counts until it ends: a test failed twice in about 170 loaded runs, probably since one had started just before its refusal. A peer that is silent, lacks the mean or has no rate yet counts as infinitely slow, so doubt moves nobody.
 
 `benchmarks.model_delivery --nodes 6 --keys 180 --link-mb-s 20 --declared-mb-s 40 --voters 0 --vote-s 1.5`; seconds from the mean until the last key has the model, in three rounds of one run each, or two of two:
 

@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import errno
 import math
 import random
 import socket
@@ -15,7 +14,7 @@ from yarl import URL
 from hearthline import service
 from hearthline.client.abortable_body import reset_connection
 from hearthline.client.response_bodies import BodyBuffer
-from hearthline.protocol.errors import RefusedError
+from hearthline.protocol.errors import ErrorCode, RefusedError
 from hearthline.protocol.genesis import StorageNode
 from hearthline.storage import means
 from hearthline.storage.mean_backlog import (
@@ -29,6 +28,9 @@ from hearthline.storage.relay import BlobRelay
 from tests.client.test_home import create_home
 from tests.storage.test_means import MEAN_DATA, run_relaying_node, start_round, sum_updates
 from tests.support.storage_cluster import run_cluster, wait_until
+
+TCP_ESTABLISHED = b"\x01"
+REFUSAL_PREFIX = b"HTTP/1.1 %d" % ErrorCode.OVERLOADED.http_status
 
 
 def create_backlog(percents):
@@ -54,15 +56,15 @@ def create_backlog(percents):
         ([None] * 3, 0.5, 0),
     ],
 )
-def test_only_the_excess_over_the_peers_is_removed(percents, peer_backlog_s, expected_count):
-    assert len(create_backlog(percents).remove_excess(1, peer_backlog_s)) == expected_count
+def test_only_the_excess_over_the_peers_is_rejected(percents, peer_backlog_s, expected_count):
+    assert len(create_backlog(percents).list_excess(1, peer_backlog_s)) == expected_count
 
 
-def test_deliveries_with_the_least_progress_are_removed_once():
+def test_deliveries_with_the_least_progress_are_rejected_until_they_end():
     backlog = create_backlog([None] * 10 + [1] * 10 + [40] * 10)
     deliveries = list(backlog.deliveries)
-    assert backlog.remove_excess(1, 0) == deliveries[28:] + deliveries[10:20] + deliveries[:10]
-    assert backlog.remove_excess(1, 0) == []
+    expected = deliveries[28:] + deliveries[10:20] + deliveries[:10]
+    assert backlog.list_excess(1, 0) == backlog.list_excess(1, 0) == expected
 
 
 def test_backlog_is_unknown_at_first_and_excludes_idle_time_and_closed_connections():
@@ -88,20 +90,24 @@ async def test_node_resets_its_stalled_responses_once_its_peers_are_idle(tmp_pat
             for connection in connections:
                 connection.setblocking(False)
                 connection.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 2**14)
+                # A full receiver can miss a reset. The answer to its next probe is another one.
+                connection.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+                for option in (socket.TCP_KEEPIDLE, socket.TCP_KEEPINTVL):
+                    connection.setsockopt(socket.IPPROTO_TCP, option, 1)
                 await loop.sock_connect(connection, (url.host, url.port))
                 await loop.sock_sendall(connection, head.encode())
             rejected = set()
 
             def count_rejections():
                 for item in connections:
-                    if item.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR) == errno.ECONNRESET:
+                    if item.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, 1) != TCP_ESTABLISHED:
                         rejected.add(item)
                     with contextlib.suppress(OSError):
-                        if item.recv(12, socket.MSG_PEEK) not in (b"", b"HTTP/1.1 200"):
+                        if item.recv(12, socket.MSG_PEEK) == REFUSAL_PREFIX:
                             rejected.add(item)
                 return len(rejected)
 
-            await wait_until(lambda: count_rejections() >= 5)
+            await wait_until(lambda: count_rejections() >= 5, 40)
         path = MEAN_BACKLOG_PATH.format(digest=mean.digest)
         async with cluster.session.get(url.with_path(path)) as response:
             assert response.status == 401

@@ -87,8 +87,11 @@ class MeanBacklog:
         remaining_count = sum(1 - item.progress for item in remaining)
         return self._sending_s * remaining_count / self._delivered_count
 
-    def remove_excess(self, now_s: float, peer_backlog_s: float) -> list[Delivery]:
-        """Remove and return the deliveries that would end sooner after `peer_backlog_s`."""
+    def list_excess(self, now_s: float, peer_backlog_s: float) -> list[Delivery]:
+        """Return the deliveries that would end sooner after a peer's `peer_backlog_s`.
+
+        They still count until they end, since a response can start just before its refusal.
+        """
         backlog_s = self.measure_backlog_s(now_s)
         limit_s = _PEER_BACKLOG_FACTOR * peer_backlog_s + timing.MEAN_MOVE_S
         if math.isinf(backlog_s):  # such as while the relay of the mean stalls
@@ -97,19 +100,12 @@ class MeanBacklog:
             return []
         kept_count = int(len(self.deliveries) * limit_s / backlog_s)
         ranking = sorted(self.deliveries, key=lambda item: (-item.progress, -item.written_size))
-        excess = [
+        return [
             item
             for index, item in enumerate(ranking)
             if index >= max(kept_count, MIN_KEPT_COUNT * bool(item.written_size))
             and item.progress < _MAX_PROGRESS
         ]
-        self.remove_deliveries(excess)
-        return excess
-
-    def remove_deliveries(self, deliveries: list[Delivery]) -> None:
-        """Stop counting `deliveries`."""
-        removed = set(deliveries)
-        self.deliveries = [item for item in self.deliveries if item not in removed]
 
 
 class BacklogMonitor:
@@ -131,8 +127,8 @@ class BacklogMonitor:
         try:
             yield
         finally:
-            if not 0 < delivery.size == delivery.written_size:
-                backlog.remove_deliveries([delivery])
+            if not 0 < delivery.size == delivery.written_size and delivery in backlog.deliveries:
+                backlog.deliveries.remove(delivery)
 
     def build_report(self, digest: Digest) -> BacklogReport:
         """Return the backlog of the mean `digest` for a peer."""
@@ -144,7 +140,7 @@ class BacklogMonitor:
         return BacklogReport(None if math.isinf(backlog_s) else backlog_s)
 
     async def _run_monitor(self, digest: Digest, backlog: MeanBacklog) -> None:
-        peer_backlogs_s = dict.fromkeys(self._list_peers(), math.inf)
+        peer_backlogs_s: dict[str, float] = {}
         polls: dict[str, tuple[float, asyncio.Task[None]]] = {}  # with the time of the next one
 
         async def poll_peer(name: str) -> None:
@@ -163,11 +159,12 @@ class BacklogMonitor:
                 now_s = time.monotonic()
                 if backlog.measure_backlog_s(now_s) <= timing.MEAN_MOVE_S:
                     continue
-                for name in peer_backlogs_s:
+                for name in (names := self._list_peers()):
                     if name not in polls or (polls[name][0] <= now_s and polls[name][1].done()):
                         polls[name] = now_s + CHECK_INTERVAL_S, asyncio.create_task(poll_peer(name))
-                peer_backlog_s = statistics.median_low(peer_backlogs_s.values() or [math.inf])
-                if excess := backlog.remove_excess(now_s, peer_backlog_s):
+                backlogs_s = [peer_backlogs_s.get(name, math.inf) for name in names]
+                peer_backlog_s = statistics.median_low(backlogs_s or [math.inf])
+                if excess := backlog.list_excess(now_s, peer_backlog_s):
                     _logger.info(
                         "sending %d workers elsewhere for the mean, which peers deliver in %.1f s",
                         *(len(excess), peer_backlog_s),
