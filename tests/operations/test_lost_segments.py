@@ -182,6 +182,7 @@ def test_lost_additions_that_are_combined_reuse_no_disclosed_text(
 def test_backup_from_a_copy_does_not_vouch_for_its_records(nodes, tmp_path):
     ignore = shutil.ignore_patterns("nodes", "logs")
     paths = [shutil.copytree(nodes.pool.path, tmp_path / name, ignore=ignore) for name in "ab"]
+    invoke_json("pool", "upgrade", paths[0])  # which finds nothing to upgrade
     invoke_json("pool", "backup", paths[0], tmp_path / "backup-0")
     invoke_json("pool", "backup", nodes.pool.path, tmp_path / "backup-1")
     invoke_json("pool", "add-data", paths[1], *FILES[15:60])

@@ -88,13 +88,13 @@ async def upgrade_pool(
     """
     coordinator = connection.coordinator
     status = await coordinator.get_status()
-    stamp_data_source(pool.path)  # earlier releases did not
     if status.protocol_version == PROTOCOL_VERSION:
         changes = await apply_assignments(connection, pool, assignments)
         await archive_directory(connection, pool)
         return UpgradeResult(PROTOCOL_VERSION, changes, ["The pool is already upgraded."])
     previous, notes = await coordinator.get_parameters(), []
     _check_assignments(previous, status, assignments)
+    stamp_data_source(pool.path)  # earlier releases did not
     if status.protocol_version < 4:
         await _skip_rolled_back_batches(connection, pool, status)
     if status.protocol_version == 1:
