@@ -15,7 +15,7 @@ from devtools.pay_study import FALSE_WORK, PayStudy, Work
 from devtools.simulation import world
 from hearthline.protocol.entries import AddData
 from hearthline.protocol.training.procedure import TrainingConfig
-from tests.protocol.test_claim_refunds import DIVERGED_COPY, run_mixed_round
+from tests.protocol.test_claim_refunds import DIVERGED_COPY, FLOOD_KEYS, run_mixed_round
 from tests.support.certification import WORKERS, CertifyingPool
 from tests.support.simulation import create_pool
 
@@ -173,7 +173,7 @@ def test_claim_that_is_dropped_without_a_failed_audit_is_reported(tmp_path):
 
 @pytest.mark.parametrize("percent", [25, 1])
 def test_limit_on_suspect_claims_without_a_flood_is_reported(tmp_path, percent):
-    study = run_mixed_round(DIVERGED_COPY)
+    study = run_mixed_round(DIVERGED_COPY, sybils=FLOOD_KEYS)
     study.run_remaining_audits()
     pay_checks.check_suspect_limits(history := build_history(tmp_path, study))
     openings = [record["body"]["opening"] for record in history.records.values()]

@@ -32,13 +32,13 @@ FULL_SHARE = 9 * 10**5 // len(KEYS)
 TRAINING = TrainingConfig(shard_sequence_count=8192)  # so that a round replays no update in time
 
 
-def run_mixed_round(sybil_work, vetted_keys=(), **overrides):
-    """Run a round in which half of `KEYS` fail a test, beside `SYBILS`; it pays for 4 keys."""
+def run_mixed_round(sybil_work, vetted_keys=(), sybils=SYBILS, **overrides):
+    """Run a round in which half of `KEYS` fail a test, beside `sybils`; it pays for 4 keys."""
     defaults = {"full_reward_worker_count": 4, "round_reward": 10**6, "training": TRAINING}
     study = PayStudy(create_pool(8, plateau_rounds=0, **defaults | overrides))
     study.pool.vet_workers(vetted_keys)
     works = dict.fromkeys(KEYS, HONEST_WORK) | dict.fromkeys(KEYS[:4], DIVERGED_WORK)
-    study.run_round(works | dict.fromkeys(SYBILS, sybil_work))
+    study.run_round(works | dict.fromkeys(sybils, sybil_work))
     pool = study.pool
     state = decode_state(pool.machine.get_checkpoint())
     assert state == pool.machine.pool
@@ -50,7 +50,7 @@ def finish_audits(study):
     study.run_remaining_audits()
     check_money(study)
     assert not study.pool.machine.pool.vesting.refunds.periods
-    assert not study.sum_vested(SYBILS)
+    assert not study.sum_vested([*SYBILS, *FLOOD_KEYS])
     return [study.vested_amounts[key] for key in KEYS]
 
 
@@ -142,7 +142,8 @@ def test_share_that_has_vested_is_not_refunded_when_its_key_fails(vested_amount,
 def flooded_study():
     """Sybils' claims expire, since `total_budget` needs their room once some have failed."""
     options = {"slot_retention_rounds": 1, "replays_per_validator": 2, "total_budget": 10**8}
-    study = run_mixed_round(DIVERGED_COPY, **options | {"full_reward_worker_count": 8})
+    options["full_reward_worker_count"] = 8
+    study = run_mixed_round(DIVERGED_COPY, sybils=FLOOD_KEYS[:28], **options)
     works = dict.fromkeys(KEYS, HONEST_WORK)
     for _ in range(3):
         study.run_round(works)
@@ -157,7 +158,7 @@ def test_expired_claims_are_refunded_to_the_others(flooded_study):
     records = flooded_study.records
     expired_keys = {key for item in records for key in item.body.refund_inputs.expired_keys}
     audits = [audit for item in records for audit in item.body.audits if not audit.is_passed]
-    assert set() < expired_keys == {*SYBILS} - {audit.target.shard.worker for audit in audits}
+    assert set() < expired_keys == {*FLOOD_KEYS[:28]} - {audit.target.shard.worker for audit in audits}
     claim, total = sum_earned(records[:1])[KEYS[0]], sum_earned(records)[KEYS[0]]
     refund = flooded_study.vested_amounts[KEYS[0]] - total
     assert claim < claim + refund == pytest.approx(9 * 10**5 // len(KEYS), abs=10)
@@ -180,7 +181,6 @@ def raise_refunds(transfers):
     ("field", "path", "change", "expected"),
     [
         (None, "refund_inputs.claim_amount", lambda x: x + 1, "claim_amount"),
-        (None, "refund_inputs.has_separate_claims", lambda _: False, "share audits"),
         (None, "refund_inputs.waived_claims", lambda _: ((KEYS[0], 1, 1),), "no waived claim"),
         (None, "refund_inputs.prepaid_amounts", lambda _: {KEYS[0]: -1}, "negative"),
         (None, "refund_inputs.prepaid_amounts", lambda _: {KEYS[0]: 1}, "no restore"),
@@ -203,6 +203,12 @@ def test_verify_rejects_a_forged_refund_input(flooded_study, field, path, change
     assert expected in forge_record(flooded_study, is_selected, path, change)
 
 
+def test_verify_rejects_shared_audits_although_separate_ones_fit():
+    study = run_mixed_round(DIVERGED_COPY, replays_per_validator=2, full_reward_worker_count=8)
+    path = "refund_inputs.has_separate_claims"
+    assert "share audits" in forge_record(study, lambda _: True, path, lambda _: False)
+
+
 def run_until_refund(is_flood_known):
     """Run a flood of failed tests until the first refund, which false pending updates cause.
 
@@ -214,8 +220,9 @@ def run_until_refund(is_flood_known):
     pool.vet_workers(KEYS)
     study, works = PayStudy(pool), dict.fromkeys(KEYS, HONEST_WORK)
     if is_flood_known:
-        study.run_round(dict.fromkeys(world.build_keys("first-flood", 40), DIVERGED_COPY))
-        study.run_round({})
+        study.run_round(dict.fromkeys(world.build_keys("first-flood", 60), DIVERGED_COPY))
+        for _ in range(2):
+            study.run_round({})
     flood = dict.fromkeys(FLOOD_KEYS, DIVERGED_COPY) | dict.fromkeys(SYBILS[:8], FALSE_WORK)
     record = study.run_round(works | dict.fromkeys(KEYS[:4], DIVERGED_WORK) | flood)
     claims = {item.commit.key: item.deferred_reward for item in record.body.updates}
@@ -233,7 +240,7 @@ def test_known_flood_of_failed_tests_delays_only_a_quarter_of_the_refunds():
     assert record.body.opening.max_suspect_percent == 25
     assert amount >= 0.75 * FULL_SHARE - 10
     finish_audits(study)
-    expected = FULL_SHARE * (1 + sum(bool(item.body.updates) for item in study.records[3:]))
+    expected = FULL_SHARE * (1 + sum(bool(item.body.updates) for item in study.records[4:]))
     assert study.vested_amounts[key] == pytest.approx(expected, abs=50)
     assert not study.sum_vested(FLOOD_KEYS)
 

@@ -4,12 +4,14 @@ import pytest
 
 from devtools.pay_study import HONEST_WORK, PayStudy
 from devtools.simulation import world
+from hearthline.protocol.ledger.periods import DilutedPeriod
+from hearthline.protocol.ledger.refunds import FLOOD_SCORE, RefundLedger
 from hearthline.protocol.training.procedure import TrainingConfig
-from tests.protocol.test_claim_refunds import KEYS
+from tests.protocol.test_claim_refunds import FLOOD_KEYS, KEYS
 from tests.protocol.test_deferred_pay import DIVERGED_COPY, DIVERGED_WORK, check_money
 from tests.support.simulation import create_pool
 
-FLOOD_KEYS, NEWCOMERS = world.build_keys("flood", 100), world.build_keys("newcomer", 52)
+NEWCOMERS = world.build_keys("newcomer", 52)
 WORKS = dict.fromkeys(KEYS, HONEST_WORK)
 LAUNCH_WORKS = WORKS | dict.fromkeys(NEWCOMERS, DIVERGED_WORK)
 HIGH_GAIN_COPY = DIVERGED_COPY._replace(gain_ratio=3)  # whose claim is larger than an honest one
@@ -39,3 +41,36 @@ def test_launch_with_mostly_failed_tests_and_some_cheaters_pays_one_rate(cheater
     study = create_study()
     study.run_round(LAUNCH_WORKS | dict.fromkeys(FLOOD_KEYS[:cheater_count], HIGH_GAIN_COPY))
     check_common_rate(study, round_count=1)
+
+
+@pytest.mark.parametrize("cheater_count", [1, 6, 20])
+def test_cheaters_do_not_limit_the_later_rounds_of_a_launch(cheater_count):
+    study = create_study()
+    study.run_round(LAUNCH_WORKS | dict.fromkeys(FLOOD_KEYS[:cheater_count], HIGH_GAIN_COPY))
+    for _ in range(3):
+        study.run_round(LAUNCH_WORKS)
+    check_common_rate(study, round_count=4)
+
+
+def test_passed_audits_end_the_limit_of_a_flood():
+    study = create_study()
+    study.run_round(LAUNCH_WORKS)
+    refunds = study.pool.machine.pool.vesting.refunds
+    refunds.flood_score, refunds.periods[0].has_failed_suspect = 2 * FLOOD_SCORE, True
+    percents = [study.run_round({}).body.opening.max_suspect_percent for _ in range(4)]
+    assert (percents[0], percents[-1]) == (25, 100) and refunds.list_suspect_keys()
+
+
+def test_few_noise_keys_are_all_audited_beside_lasting_work():
+    study = create_study()
+    study.run_round(WORKS | dict.fromkeys(FLOOD_KEYS[:30], DIVERGED_COPY))
+    for _ in range(12):
+        assert study.run_round(WORKS).body.opening.max_suspect_percent == 100
+    assert sum(record.header.failed_audit_count for record in study.records) == 30
+    assert any(record.header.refunded_amount for record in study.records)
+
+
+@pytest.mark.parametrize(("amount", "expected"), [(399, 100), (400, 25), (799, 25), (800, 1)])
+def test_flood_that_passed_audits_hide_holds_a_bounded_amount(amount, expected):
+    ledger = RefundLedger([DilutedPeriod(1, suspect_amount=amount, has_failed_suspect=True)])
+    assert ledger.compute_max_suspect_percent(round_reward=100) == expected

@@ -7,7 +7,7 @@ from devtools.pay_study import FALSE_WORK, HONEST_WORK
 from devtools.simulation import world
 from hearthline.protocol import entries
 from hearthline.protocol.ledger import backlog
-from hearthline.protocol.ledger.refunds import MIN_SUSPECT_PERCENT
+from hearthline.protocol.ledger.refunds import FLOOD_SCORE, MIN_SUSPECT_PERCENT
 from hearthline.protocol.scoring.rewards import compute_validator_rewards
 from hearthline.protocol.training.procedure import TrainingConfig
 from tests.protocol.test_deferred_pay import (
@@ -152,13 +152,18 @@ def test_keys_are_vetted_although_their_updates_earn_nothing(overrides):
     check_money(study)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="flood-lowers-failed-tests")
-def test_newcomers_failed_tests_earn_the_common_rate_beside_a_flood():
+FLOOD_XFAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="flood-lowers-failed-tests"
+)
+
+
+@pytest.mark.parametrize("flood_size", [30, pytest.param(100, marks=FLOOD_XFAIL)])
+def test_newcomers_failed_tests_earn_the_common_rate_beside_a_flood(flood_size):
     study = run_rounds([], round_reward=ROUND_REWARD, full_reward_worker_count=1)
     study.pool.vet_workers(KEYS[:4])
-    study.run_round(dict.fromkeys(world.build_keys("flood", 30), DIVERGED_COPY))
-    while not study.run_round({}).header.failed_audit_count:
-        pass
+    study.run_round(dict.fromkeys(world.build_keys("flood", flood_size), DIVERGED_COPY))
+    while sum(record.header.failed_audit_count for record in study.records) < FLOOD_SCORE:
+        study.run_round({})
     study.run_round(dict.fromkeys(KEYS[:4], HONEST_WORK) | dict.fromkeys(KEYS[4:8], DIVERGED_WORK))
     study.run_remaining_audits()
     assert study.vested_amounts[KEYS[4]] == study.vested_amounts[KEYS[0]]

@@ -2,7 +2,7 @@
 
 import itertools
 from collections import Counter
-from collections.abc import Mapping, Set
+from collections.abc import Callable, Mapping, Set
 
 from hearthline.protocol.committees.audits import (
     SETTLEMENT_DRAW_FACTOR,
@@ -10,15 +10,18 @@ from hearthline.protocol.committees.audits import (
     compute_settlement_margin,
 )
 from hearthline.protocol.crypto import PublicKey
+from hearthline.protocol.ledger.backlog import count_first_audits
 from hearthline.protocol.ledger.pending import (
     AccountId,
     AccountIndex,
     PendingAccount,
     get_key,
 )
+from hearthline.protocol.ledger.refunds import FLOOD_SCORE
 from hearthline.protocol.ledger.suspects import compute_suspect_quota
 from hearthline.protocol.ledger.vesting import VestingLedger
 from hearthline.protocol.records import RoundOpening
+from hearthline.protocol.sampling import compute_shuffle
 
 # For a key that has had no audit. An active key's priority grows with the cube of its age, so it
 # waits 40% as long. With more, new keys that fail delay the others more (journal/audit-order.md).
@@ -32,20 +35,25 @@ def list_audit_queue(
     """Return disputed samples, then unfinished audits, then the rest by amount times squared age.
 
     The age lets a small amount of a departed key overtake the growing amounts of active ones.
+    An amount for whose audit a refund waits counts with its key's shortfall.
     Postponed audits wait while there are others. Each one also lowers the priority of other updates
     of its round, whose model may be lost. Suspect claims of unproven keys cost nothing to make, so
     only as many keep their rank as `suspect_credit` covers. The others get spare audits.
-    While they may dilute a whole round, one of them goes first, to show a flood early.
+    Until they show a flood, those that dilute a round are in random order, and a few go first.
     """
     accounts, number = ledger.accounts | ledger.claims, opening.round_number
     postponed = (account for account in accounts.values() if account.retry_round > number)
     postponed_counts = Counter(account.audit_target.round_number for account in postponed)
     audited_keys = {*proven_keys, *ledger.failed_keys}
+    period = ledger.refunds.find_waiting_period()
 
     def get_priority(account_id: AccountId) -> tuple[bool, int]:
         account = accounts[account_id]
         tranche = account.next_tranche
-        priority = max(1, tranche.amount) * (number - tranche.first_round) ** 2
+        amount = tranche.amount
+        if period and tranche.first_round <= period.last_round:
+            amount += claim.shortfall if (claim := period.claims.get(get_key(account_id))) else 0
+        priority = max(1, amount) * (number - tranche.first_round) ** 2
         if not (account.held or get_key(account_id) in audited_keys):
             priority *= FIRST_AUDIT_PRIORITY_FACTOR
         postponed_count = postponed_counts.get(tranche.samples[0].round_number, 0)
@@ -64,17 +72,40 @@ def list_audit_queue(
     suspect_ids: list[AccountId] = []
     pending_keys = AccountIndex(ledger.accounts)  # whose claims follow the audit of their account
     suspect_quota = compute_suspect_quota(opening, ledger.suspect_credit, ledger.false_claim_count)
-    needs_probe = opening.get_max_suspect_percent() == 100 and ledger.refunds.awaits_suspects
+    probed_keys = set() if ledger.refunds.has_flood else ledger.refunds.list_suspect_keys()
+
+    def is_probe(account_id: AccountId) -> bool:
+        account, key = accounts[account_id], get_key(account_id)
+        is_waiting = account.is_suspect and not (account.in_audit or account.dispute)
+        return is_waiting and key in probed_keys and not (key in proven_keys or key in pending_keys)
+
+    if probed_keys:
+        probe_ids = _shuffle_probes(ranking, is_probe, opening)
+        probe_count = min(max(1, count_first_audits(opening) // 2), FLOOD_SCORE)
+        first_ids |= dict.fromkeys(probe_ids[:probe_count])
+        suspect_quota -= len(probe_ids[:probe_count])
     for account_id in [item for item in ranking if item not in first_ids]:
         account = accounts[account_id]
         is_suspect = account.is_suspect and get_key(account_id) not in proven_keys
         if is_suspect and (account.in_audit or get_key(account_id) not in pending_keys):
             is_suspect, suspect_quota = suspect_quota <= 0, suspect_quota - 1
-            if needs_probe and not is_suspect:
-                first_ids[account_id], needs_probe = None, False
-                continue
         (suspect_ids if is_suspect and not account.in_audit else main_ids).append(account_id)
     return [*first_ids, *_interleave_queue(accounts, main_ids, number), *suspect_ids]
+
+
+def _shuffle_probes(
+    ranking: list[AccountId], is_probe: Callable[[AccountId], bool], opening: RoundOpening
+) -> list[AccountId]:
+    """Permute the probes within `ranking`, and return them in their new order.
+
+    By priority, a few cheaters with large claims would come first, and look like a flood.
+    """
+    indexes = [index for index, item in enumerate(ranking) if is_probe(item)]
+    order = compute_shuffle(opening.public_seed, len(indexes), "probes")
+    probe_ids = [ranking[indexes[item]] for item in order]
+    for index, account_id in zip(indexes, probe_ids, strict=True):
+        ranking[index] = account_id
+    return probe_ids
 
 
 def _rank_dispute(claim: PendingAccount) -> tuple[bool, int, bool]:

@@ -65,6 +65,12 @@ class DilutedPeriod(msgspec.Struct):
     has_new_pay: bool = True  # awards or refunds, since it was last audited
     are_suspects_audited: bool = False
     is_restored: bool = False  # from a backup, so a lost round may have refunded it
+    has_partial_refund: bool = False  # the rest follows the suspect awards' audits, however small
+
+    @property
+    def has_waiting_refunds(self) -> bool:
+        """Whether a refund waits for the audits of its pay."""
+        return self.has_new_pay and not _is_negligible(self.forfeited_amount, self.awarded_amount)
 
     def iterate_claims(self) -> Iterator[tuple[PublicKey, RefundClaim]]:
         """Yield the items of `claims`, then those of `suspect_claims`."""
@@ -101,6 +107,7 @@ class DilutedPeriod(msgspec.Struct):
         self.max_suspect_amount += later.max_suspect_amount
         self.has_failed_suspect |= later.has_failed_suspect
         self.has_new_pay |= later.has_new_pay
+        self.has_partial_refund |= later.has_partial_refund
 
     def vest_claims(self, key: PublicKey, amount: int) -> int:
         """Count `amount` as vested of the claims of `key`, and return the part beyond them."""
@@ -150,14 +157,15 @@ class DilutedPeriod(msgspec.Struct):
         suspect_refund = min(max(0, share, forfeits - shortfall), forfeits, suspect_shortfall)
         refunds: list[Award] = []
         free_amount = forfeits if self.are_suspects_audited else forfeits - suspect_refund
-        if is_due := not _is_negligible(free_amount, self.awarded_amount):
+        is_last_part = self.are_suspects_audited and self.has_partial_refund
+        if is_due := is_last_part or not _is_negligible(free_amount, self.awarded_amount):
             refunds += _refund_claims(self.claims, min(shortfall, forfeits - suspect_refund))
         if self.are_suspects_audited:
             if is_due or not _is_negligible(suspect_refund, suspect_amount):
                 refunds += _refund_claims(self.suspect_claims, suspect_refund)
-            self.forfeited_amount = 0
+            self.forfeited_amount, self.has_partial_refund = 0, False
         elif refunds:
-            self.forfeited_amount = suspect_refund
+            self.forfeited_amount, self.has_partial_refund = suspect_refund, True
         elif self.claims and (
             not shortfall or _is_negligible(suspect_amount + forfeits, self.awarded_amount)
         ):

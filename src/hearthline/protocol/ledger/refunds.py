@@ -15,15 +15,18 @@ from hearthline.protocol.committees.records import AuditTarget
 from hearthline.protocol.crypto import PublicKey, Seed
 from hearthline.protocol.ledger.periods import AuditPredicate, Award, DilutedPeriod
 from hearthline.protocol.ledger.tranches import DRAW_LIMIT
-from hearthline.protocol.ledger.transfers import Transfer
+from hearthline.protocol.ledger.transfers import Transfer, TransferReason
 from hearthline.protocol.sampling import draw_integers
 
 PERIOD_CHANGE_PERCENT = 5  # a larger change of the number of awards starts a new period
 MAX_PERIOD_COUNT = 4  # from which such a change starts none: each period holds a sample per key
 MAX_AUDITED_PERIOD_COUNT = 2  # of one kind; further ones are merged
-# Suspect awards are free, and the others' refunds wait for their audits. Once one has failed, they
+# Suspect awards are free, and the others' refunds wait for their audits. In a flood, they
 # share only this part of a round, and the smaller one if they hold so many round rewards.
 FLOOD_SUSPECT_PERCENT, MIN_SUSPECT_PERCENT, MAX_SUSPECT_ROUND_COUNT = 25, 1, 4
+# A flood has over MAX_PROBED_KEY_COUNT unaudited keys, and a `flood_score` of FLOOD_SCORE or more.
+# A failed audit scores 1, so the score falls while over a third of the keys are honest.
+MAX_PROBED_KEY_COUNT, FLOOD_SCORE, PASSED_SUSPECT_SCORE = 32, 4, -2
 
 
 class RefundInputs(msgspec.Struct, frozen=True):
@@ -50,6 +53,7 @@ class RefundLedger(msgspec.Struct):
     prepaid_amounts: dict[str, int] = {}
     # (round, key, amount) of the restored periods' refunds since the last settlement.
     restored_refunds: list[tuple[int, str, int]] = []
+    flood_score: int = 0  # of the audits of the periods' suspect awards
 
     @property
     def reserved_amount(self) -> int:
@@ -57,18 +61,35 @@ class RefundLedger(msgspec.Struct):
         return sum(period.forfeited_amount for period in self.periods)
 
     @property
-    def awaits_suspects(self) -> bool:
-        """Whether a period's suspect awards may still fail."""
-        return any(item.suspect_claims and not item.are_suspects_audited for item in self.periods)
+    def has_flood(self) -> bool:
+        """Whether audits have shown that most of many suspect awards are false."""
+        return self.flood_score >= FLOOD_SCORE
+
+    def list_suspect_keys(self) -> set[PublicKey]:
+        """Return the keys whose suspect awards may still be forfeited to a period."""
+        periods = (period for period in self.periods if not period.are_suspects_audited)
+        claims = (item for period in periods for item in period.suspect_claims.items())
+        return {key for key, claim in claims if claim.vested_amount < claim.amount}
+
+    def find_waiting_period(self) -> DilutedPeriod | None:
+        """Return the oldest period with forfeits that are refunded once its audits have ended."""
+        return next((period for period in self.periods if period.has_waiting_refunds), None)
 
     def compute_max_suspect_percent(self, round_reward: int) -> int:
-        """Return `RoundOpening.max_suspect_percent` of the next round."""
+        """Return `RoundOpening.max_suspect_percent` of the next round.
+
+        Passed audits can hide a flood, so after any failure the held amount alone sets a limit too.
+        """
         periods = [period for period in self.periods if not period.are_suspects_audited]
         if not any(period.has_failed_suspect for period in periods):
             return 100
         amount = sum(period.suspect_amount for period in periods)
-        has_room = amount < MAX_SUSPECT_ROUND_COUNT * round_reward
-        return FLOOD_SUSPECT_PERCENT if has_room else MIN_SUSPECT_PERCENT
+        max_amount = MAX_SUSPECT_ROUND_COUNT * round_reward
+        if not self.has_flood:
+            if amount < max_amount:
+                return 100
+            max_amount *= 2
+        return FLOOD_SUSPECT_PERCENT if amount < max_amount else MIN_SUSPECT_PERCENT
 
     def add_awards_in_slices(
         self,
@@ -103,6 +124,8 @@ class RefundLedger(msgspec.Struct):
         """
         amount, number = transfer.vested, transfer.audited_round
         periods = self.periods
+        if transfer.released and transfer.reason is TransferReason.AUDIT_PASSED:
+            self.flood_score += PASSED_SUSPECT_SCORE * self._is_suspect(transfer.key)
         if is_separate:
             own_periods = [x for x in periods if x.first_round <= number <= x.last_award_round]
             # Shared pay of the other periods may have been counted for this award.
@@ -112,6 +135,7 @@ class RefundLedger(msgspec.Struct):
 
     def forfeit_claims(self, key: PublicKey, amount: int) -> None:
         """End the claims of `key`, and attribute its forfeited `amount` to the latest periods."""
+        self.flood_score += self._is_suspect(key)
         for period in reversed(self.periods):
             amount = period.forfeit_claims(key, amount)
 
@@ -170,7 +194,12 @@ class RefundLedger(msgspec.Struct):
         self.periods = _merge_audited_periods(remaining_periods, seed)
         if not any(period.is_restored for period in self.periods):
             self.prepaid_amounts = {}
+        is_scored = self.flood_score > 0 and len(self.list_suspect_keys()) > MAX_PROBED_KEY_COUNT
+        self.flood_score = min(self.flood_score, 2 * FLOOD_SCORE) if is_scored else 0
         return refunds
+
+    def _is_suspect(self, key: PublicKey) -> bool:
+        return any(key in x.suspect_claims and not x.are_suspects_audited for x in self.periods)
 
     def _iterate_restored_shortfalls(self) -> Iterator[tuple[PublicKey, int]]:
         for period in (item for item in self.periods if item.is_restored):
