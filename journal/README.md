@@ -20,7 +20,7 @@ How the pool learns, and what it pays for:
    decide whether a round merges unreplayed updates: the best simulated attacker kept 0.18% of the weight.
 6. **[Deferring pay instead of taking it](deferred-pay.md).** Tests zeroed 15 of 420 honest updates on new text, and wider limits paid copies, so a failed test
    only defers pay until a replay: all 7,698 honest updates vested, and none of 540 false ones was pending.
-   Those claims first came on top of `round_reward`; they now have [one rate](one-rate.md) with the round's other pay.
+   Those claims first came on top of `round_reward`; they now have [one rate](one-rate.md) with the round's other pay, and [only a sampled flood limits them](flood-limit.md).
 
 How it stays fast and right under load and faults:
 

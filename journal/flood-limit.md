@@ -1,55 +1,60 @@
-# Limiting a flood after a few audits
+# When failed audits limit suspect claims
 
 ## The problem
 
-With [one rate](one-rate.md), 100 free noise keys [held 93% of a full round's pay until round 174](bugs/flood-delays-honest-pay.md). Their share returned one audit at a time.
-A round's cost must stay bounded, and honest updates that fail a test must earn the common rate. Those are common: in the [studies](../docs/scoring.md#measured-results), 80% and 94% failed in a pool's first rounds.
+With [one rate](one-rate.md), 100 free noise keys [hold 93% of a full round's pay until they are audited](bugs/flood-delays-honest-pay.md), so a flood's share needs a limit.
+But honest updates fail tests too: in the [studies](../docs/scoring.md#measured-results), 80% and 94% did in a pool's first rounds.
+A round's cost is bounded, and vested pay is final. So whatever a limit gives to the other keys is lost to honest suspect claims, and no later audit can restore it.
 
 ## Options
 
-The state machine ran with 8 validators. *Flood* is one round with 8 vetted keys that are due 112,500 each, 8 false pending updates and N noise keys, at 6 audits a round; the honest keys keep training.
-*Launch* is one round without any attack: 80 of 100 honest newcomers fail a test, and the round pays for 20.
+The state machine ran with 8 validators, 6 audits a round, 8 vetted keys, and 52 honest newcomers that fail a test. Cheaters submit in round 1.
+Each cell is a newcomer's mean pay after all audits.
 
-| Option | Flood of 100: award, then with refunds | Of 30 | Of 10 | Launch: failed test, other update |
-|---|---|---|---|---|
-| One rate, and 25% after one failure | 7,894; no refund in 45 rounds | 20,454; 28,124 in round 38 | 37,500; 74,999 in round 42 | 9,000, 9,000 |
-| Suspect claims always share 5% | 53,437; 106,872 in round 7 | 53,437; 106,873 in round 7 | 53,437; 106,874 in round 9 | **569, 40,714** |
-| Limit a flood afterwards, with a quarter of the audits as probes | 7,894; no refund in 45 rounds | 20,454; 112,497 in round 34 | 37,500; 112,500 in round 22 | 9,000, 9,000 |
-| **The same with half of them, and awards ranked by their shortfall** | 7,894; 106,854 in round 7 | 20,454; 112,497 in round 11 | 37,500; 112,500 in round 8 | 9,000, 9,000 |
+| Cheaters | Newcomers' rounds | Due | 25% after one failure | Lower all claims to 5% after four | **25% after a random sample** |
+|---|---|---|---|---|---|
+| 6 | 1 | 15,000 | 14,999 | 4,153 | 14,999 |
+| 60 | 1 | 15,000 | 14,999 | 2,691 | 14,999 |
+| 1 | 1-4 | 60,000 | 50,705 | 59,999 | 59,999 |
+| 6 | 1-4 | 60,000 | 50,705 | 28,513 | 59,999 |
+| 60 | 1-4 | 60,000 | 49,702 | 53,504 | 59,999 |
+| 20 | 4 | 15,000 | 6,923 | 4,153 | 15,000 |
+| 60 | 4 | 15,000 | 6,923 | 4,153 | 6,923 |
 
-Starting low is simplest, and gives the best awards. It was my first choice, until I read how often honest launches fail: it underpays them for good, without any attacker.
-Raising the limit with the pass rate comes too late for those rounds. The chosen rule only delays, unless there is a flood.
+The second rule was built to end the delay, and did: beside 100 noise keys, the first refund came in round 7 instead of 174. Its test had three cheaters, one fewer than the trigger.
+A tester [tried six](bugs/few-cheaters-cut-honest-claims.md), and it was removed. I expected the first rule only to delay pay, but the comparison showed that it loses some too.
 
-In the third row I had expected the refund as soon as the claims were lowered, in round 5. The diluted honest awards were then a fourteenth of the later ones, and waited behind them.
-
-Not built:
+Rejected:
 
 | Option | Problem |
 |---|---|
-| Award the others in full, and take it back if suspect claims pass | Pending pay falls although its key is honest, and what has vested cannot be taken back. |
+| Suspect claims always share 5% | A launch without any attacker paid 569 for a failed test, and 40,714 for another update. |
+| Lower claims to a confidence bound on their pass rate | Eight failures bound it only to 30%, which leaves 100 noise keys 79% of their round. A wrong bound still destroys awarded pay. |
+| Award the others in full, and take it back if suspect claims pass | What has vested cannot be taken back. |
 | Pay proven claims from later rounds | That is version 5: the round's work costs more than `round_reward`. |
-| Estimate the honest share from vetted keys' failed tests | A launch has none, and only a tenth of them is screened. |
-| Size the reserve by a confidence bound on the pass rate | Eight failures bound it only to 30%, which leaves 100 noise keys 79% of that round. |
 
 ## The rule
 
-- While suspect awards hold over 5% of a diluted period with other keys, and no flood is known, up to 8 of them go first in each round, but at most half of its audits.
-- A failed or expired suspect key scores 1, and a passed one -4. After each round the score is kept between 0 and 4.
-- At 4, if over 32 suspect keys remain, their periods are flooded. Unproven keys' claims fall in proportion, until the suspect awards hold 5% of the period or the others can get the full rate.
-  The record lists these `withheld_amounts`. They are refunded like forfeits, and count as their keys' shortfall. Each claim keeps its audit, and after the last one those that passed share the 5%.
-- Until then `max_suspect_percent` is 5, or 1 once the flooded periods reserve half a `round_reward` for suspect awards. Otherwise it is 100.
+- No award is lowered for another key's audit.
+- Until a flood is known, the unaudited suspect claims of diluted rounds are shuffled with the round's public seed. Four go first, but at most half of the round's audits.
+- A failed or expired suspect key scores 1, and a passed one -2. After each round the score is kept between 0 and 8. It is 0 while at most 32 such keys remain.
+- From 4, later rounds have a `max_suspect_percent` of 25, or 1 once the open periods' suspect awards reach four `round_reward`. Passed audits end that.
+- An attacker can buy passes. So after any failure, four `round_reward` set the limit to 25 even without that score, and eight set it to 1.
 
 ## What it costs
 
-- An honest failed test in a flood's first two rounds used to earn the common rate after the flood's last audit. It now [shares the 5%](bugs/flood-lowers-failed-tests.md), as do those of later rounds, which had 25%.
-  In return, up to 32 cheaters no longer lower any honest rate; one used to.
-- Those 32 are all audited early. An attacker who repeats that can take up to 8 audits a round, but only of a pool with more work than its reward covers.
-- A lasting flood still takes 1%. A refund of it would be due only after the flood's last audit.
+- A large flood's first rounds are refunded only as its keys are audited, and [newcomers who arrive meanwhile earn less](bugs/flood-lowers-failed-tests.md).
+- A pool with under eight audits a round needs more than one round to see a flood.
+- Small floods can take four audits a round, in a pool with more work than its reward covers.
+- A flood that passes hide can hold eight round rewards instead of four.
 
 ## Checks
 
-| Run | Result |
-|---|---|
-| `devtools.simulation.claim_attacks` with floods of up to 90 keys a round, seeds 700-759 and 800-859 | About half lowered claims. No invariant failed, no noise vested, and `verify` accepted all. |
-| `benchmarks.sybil_pay --sybils 100 --seed 621` | False updates cost honest keys nothing under all six attacks. |
-| `benchmarks.vested_pay --workers 600 --validators 40 --seed 622` | Honest keys vested every award. Keys that cheat in 1%, 10% and 50% of their rounds vested 0.88, 0.73 and 0.63 per honest update. |
+Sixty random scenarios had 4-70 newcomers and 1-150 cheaters. The table counts those in which an honest key got less than without cheaters.
+
+| Rule | By over 1% | Worst key |
+|---|---|---|
+| 25% after one failure | 5 | 36% of its due |
+| 25% after a random sample | 3 | 92% |
+
+The new rule was worse in three, by 0.2%, 0.5% and 3.5%. The last had 150 cheaters, and lowered the vetted keys' pay; I did not trace why.

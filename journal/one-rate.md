@@ -23,7 +23,7 @@ Only the last was built. The figures of the others are calculated.
 | They always share at most half | A flood holds back half of the pay, and a launch with mostly failed tests is still unequal. |
 | Their share follows the pass rate of their audits | An attacker buys passes with a few trained shards, which are paid. |
 | Their claims expire when they dilute a round | Honest claims expire with them. |
-| **One divisor until a suspect claim fails; then 25%, and 1% once they hold four round rewards** | Chosen. Without a flood the pay is exactly equal, and a flood holds back a bounded amount. |
+| **One divisor until a suspect claim fails; then 25%, and 1% once they hold four round rewards** | Chosen, and later given [a stricter trigger](flood-limit.md). Without a flood the pay is exactly equal, and a flood holds back a bounded amount. |
 
 A claim's amount is now money of its round, so a failed one is divided like a forfeit. That removed repricing, the debt on later budgets, and every cap on a release or a refund.
 The sum of spent, deferred and reserved amounts rises only by a round's rewards, which the simulator asserts.
