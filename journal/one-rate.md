@@ -65,7 +65,7 @@ These replace the pricing and the refunds of [version 5](deferred-pay.md#rules-i
 All updates of a round share the workers' part in proportion to their credit, up to the full rate. If that and the validators' pay exceed what `total_budget` leaves, both fall by one factor.
 
 Unvetted keys' failed tests are *suspect*. They get at most the opening's `max_suspect_percent` of the workers' part, or what the other updates leave of it.
-That is 100, until a suspect award of a diluted round fails or expires. It is then 25 until those rounds' suspect claims have ended, or 1 while the suspect awards of such rounds total four `round_reward`.
+That is 100, [until audits show a flood](flood-limit.md#the-rule).
 
 Once 98% of a period's other shortfall is audited, its forfeits and failed claims are refunded, less the share that the remaining suspect awards could get. That follows when their claims have ended.
 A forfeit counts for a period only up to the key's awards in it that [have not vested](bugs/refund-from-undiluted-round.md).

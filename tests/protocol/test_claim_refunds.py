@@ -158,7 +158,8 @@ def test_expired_claims_are_refunded_to_the_others(flooded_study):
     records = flooded_study.records
     expired_keys = {key for item in records for key in item.body.refund_inputs.expired_keys}
     audits = [audit for item in records for audit in item.body.audits if not audit.is_passed]
-    assert set() < expired_keys == {*FLOOD_KEYS[:28]} - {audit.target.shard.worker for audit in audits}
+    failed_keys = {audit.target.shard.worker for audit in audits}
+    assert set() < expired_keys == {*FLOOD_KEYS[:28]} - failed_keys
     claim, total = sum_earned(records[:1])[KEYS[0]], sum_earned(records)[KEYS[0]]
     refund = flooded_study.vested_amounts[KEYS[0]] - total
     assert claim < claim + refund == pytest.approx(9 * 10**5 // len(KEYS), abs=10)
