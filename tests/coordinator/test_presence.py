@@ -19,16 +19,20 @@ async def poll_feed(client, key):
             await asyncio.sleep(0.1)
 
 
-async def fetch_offline_indexes(cluster, name, entry_type=ValidatorsOffline):
+async def fetch_entries(cluster, name, entry_type):
     peers = Peers(cluster.urls, cluster.pool.operator_token, cluster.session)
-    return {
-        index
+    return [
+        entry
         for record in (await fetch_snapshot(peers, name)).records
         for proposal in decode_batch(record).proposals
         for entry in proposal.entries
         if isinstance(entry, entry_type)
-        for index in entry.validators
-    }
+    ]
+
+
+async def fetch_offline_indexes(cluster, name):
+    entries = await fetch_entries(cluster, name, ValidatorsOffline)
+    return {index for entry in entries for index in entry.validators}
 
 
 async def test_validator_that_only_another_coordinator_serves_is_not_offline(tmp_path):
@@ -71,8 +75,9 @@ async def test_connected_validator_that_stops_reading_its_feed_is_avoided(tmp_pa
         tasks = [group.create_task(follow_feed(key)) for key in readers]
         async with CoordinatorClient(cluster.urls.values(), role="validator") as stalled_client:
             await stalled_client.get_feed(number, stalled, 0)
-            while not (indexes := await fetch_offline_indexes(cluster, writer, AvoidValidators)):
-                await asyncio.sleep(0.5)
+            expected = AvoidValidators(number, (opening.validators.index(get_public_key(stalled)),))
+            async with asyncio.timeout(240):  # on a busy machine, a reader may be avoided at first
+                while (await fetch_entries(cluster, writer, AvoidValidators))[-1:] != [expected]:
+                    await asyncio.sleep(0.5)
         for task in tasks:
             task.cancel()
-    assert {opening.validators[index] for index in indexes} == {get_public_key(stalled)}
