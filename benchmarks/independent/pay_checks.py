@@ -15,6 +15,7 @@ GAIN_TOLERANCE = 0.02  # of the reference's gain; the pooled gradient is rounded
 PARTIAL_PAY_PERCENT = 90
 MIN_MEDIAN_KEY_COUNT = 3
 FLOOD_SUSPECT_PERCENT, MIN_SUSPECT_PERCENT = 25, 1
+MIN_FLOOD_KEY_COUNT, MIN_FLOOD_FAILURE_COUNT = 33, 4
 MAX_SUSPECT_ROUND_COUNT = 4  # in `round_reward`; larger suspect claims allow MIN_SUSPECT_PERCENT
 
 
@@ -208,14 +209,16 @@ def price_updates(body, excluded_keys=()):
 
 
 def check_suspect_limits(history):
-    """Allow a `max_suspect_percent` below 100 only after a suspect claim has failed or expired."""
-    suspect_keys, suspect_amount, has_failure = set(), 0, False
+    """Allow a `max_suspect_percent` below 100 only in a flood of suspect claims."""
+    suspect_keys, suspect_amount, failure_count = set(), 0, 0
     for number, record in history.records.items():
         body, opening = record["body"], record["body"]["opening"]
-        percents = [100, FLOOD_SUSPECT_PERCENT] if has_failure else [100]
+        percents = [100]
+        if len(suspect_keys) >= MIN_FLOOD_KEY_COUNT and failure_count >= MIN_FLOOD_FAILURE_COUNT:
+            percents.append(FLOOD_SUSPECT_PERCENT)
         max_amount = MAX_SUSPECT_ROUND_COUNT * opening["parameters"]["round_reward"]
-        if has_failure and suspect_amount >= max_amount:
-            percents.append(MIN_SUSPECT_PERCENT)
+        if failure_count and suspect_amount >= max_amount:
+            percents += [FLOOD_SUSPECT_PERCENT, MIN_SUSPECT_PERCENT]
         percent, description = opening["max_suspect_percent"], "only a flood limits suspect claims"
         history.check_promise("P6", percent in percents, description, number, percent)
         for update in filter(is_suspect, body["updates"]):
@@ -223,7 +226,7 @@ def check_suspect_limits(history):
             suspect_amount += update["deferred_reward"]
         failed_keys = [item["target"][1][0] for item in body["audits"] if not item["is_passed"]]
         ended_keys = [*failed_keys, *body["refund_inputs"]["expired_keys"]]
-        has_failure |= not suspect_keys.isdisjoint(ended_keys)
+        failure_count += len(suspect_keys.intersection(ended_keys))
 
 
 def check_credits(history):

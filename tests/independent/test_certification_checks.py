@@ -184,6 +184,16 @@ def test_limit_on_suspect_claims_without_a_flood_is_reported(tmp_path, percent):
     assert history.violations
 
 
+def test_limit_on_suspect_claims_after_few_cheaters_is_reported(tmp_path):
+    study = run_mixed_round(DIVERGED_COPY)
+    study.run_remaining_audits()
+    pay_checks.check_suspect_limits(history := build_history(tmp_path, study))
+    assert not history.violations
+    history.records[len(study.records)]["body"]["opening"]["max_suspect_percent"] = 25
+    pay_checks.check_suspect_limits(history)
+    assert history.violations
+
+
 def test_earlier_mean_must_consist_of_the_updates():
     values = list(np.random.default_rng(0).integers(-3000, 3000, (5, 2000)))
     mean = np.rint(np.average(values, axis=0, weights=[5, 0, 1, 2, 9]))
