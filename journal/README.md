@@ -61,6 +61,7 @@ The other entries follow, by the protocol version for which they were written. L
 - [A storage node that stops at one core](storage-gil.md)
 - [Packing updates](packed-updates.md)
 - [A storage node that lags](lagging-storage-nodes.md)
+- [Giving each storage node the work that it can carry](load-balancing.md)
 - [Joining with a token](joining.md)
 - [Bundles, corrections, and a vote that overlaps grace](bundles.md)
 - [The log around the deadline](log-under-load.md)

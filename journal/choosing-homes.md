@@ -31,4 +31,4 @@ These were rejected by reasoning, and not built.
 - The first successor is now in another site. A hedged download crosses sites, and a worker whose home fails stays in another site until the next opening.
 - A worker that is not at its preferred node delays its reservation by one probe, at most 0.25 s.
 
-A worker also returns to a node that it left as slow, unless the log lists it as slow. Weighting homes by their measured rate would address that.
+A worker also returns to a node that it left as slow, unless the log lists it as slow. That node [refers reveals](load-balancing.md) for as long as it lags.

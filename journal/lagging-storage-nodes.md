@@ -1,6 +1,6 @@
 # A storage node that lags
 
-Version 6 [removed the redirects and hand-offs](upload-clocks.md) that this describes.
+Version 6 [removed the redirects and hand-offs](upload-clocks.md) that this describes, and [balances the load](load-balancing.md) in another way.
 
 ## The problem
 

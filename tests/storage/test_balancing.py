@@ -1,12 +1,17 @@
 """New reveals and copies avoid a node that lags behind its neighbors."""
 
+import asyncio
+import random
 from collections import Counter
 from types import SimpleNamespace
 from unittest.mock import Mock
 
 import pytest
 
+from devtools.simulation.virtual_time import run_in_virtual_time
+from hearthline.client.reveal_sender import ReferralError
 from hearthline.client.storage import StorageClient
+from hearthline.client.storage_reveals import RevealUpload
 from hearthline.protocol.committees.tasks import SumTask
 from hearthline.protocol.entries import HeartbeatEntry
 from hearthline.protocol.genesis import StorageNode
@@ -150,6 +155,24 @@ def test_sum_goes_to_any_near_node_if_its_own_lags(lagging_name, expected):
     storage = SimpleNamespace(placement=Placement(NODES), site="a", lagging_names=[lagging_name])
     task = Mock(SumTask, part_length=1, sum_index=0)
     assert list_sum_nodes(storage, Mock(), 1, task) == expected
+
+
+def test_worker_soon_leaves_a_recommended_node_that_it_cannot_reach():
+    async def send_request(name, method, path, *arguments, **options):
+        if "may_move" in path:
+            raise ReferralError("a1")
+        return await asyncio.Future() if name == "a1" else "receipt"
+
+    async def measure_upload_s():
+        client, start_s = StorageClient(NODES), asyncio.get_running_loop().time()
+        client.send_request = send_request
+        times_s = (start_s + 100, start_s + 105)
+        await RevealUpload(
+            client, REVEAL, bytes(4), NAMES, *times_s, may_move=True
+        ).obtain_receipt()
+        return asyncio.get_running_loop().time() - start_s
+
+    assert 1 <= run_in_virtual_time(measure_upload_s(), random.Random(0)) < 2.1
 
 
 def run_lagging_node(pool, name):

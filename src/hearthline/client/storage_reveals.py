@@ -67,6 +67,7 @@ class RevealUpload(RevealSender):
         self.receipt_node = ""  # the node that returned the receipt
         self._report_node = report_node
         self._may_move = may_move
+        self._is_node_untested = False  # a referral has named it, and no probe has ended since
         self._names = deque(
             names
             or transport.health.sort_nodes(transport.placement.rank_nodes(message.body.digest))
@@ -164,6 +165,7 @@ class RevealUpload(RevealSender):
         except ReferralError as referral:  # not a fault, so the first node stays the second choice
             self._record_event(name, f"refers to {referral.name}")
             self._transfer_count, self._may_move = self._transfer_count - 1, False
+            self._is_node_untested = True
             names = [referral.name] if referral.name in self._names else []
             self._names = deque(dict.fromkeys([*names, name, *self._names]))
         except RefusedError as error:
@@ -218,6 +220,7 @@ class RevealUpload(RevealSender):
             ends_s = await asyncio.gather(*map(self._estimate_end_s, self._transfers.values()))
             if any(task.done() for task in tasks):
                 continue
+            self._is_node_untested = False
             best = self._transfers[tasks[ends_s.index(end_s := min(ends_s))]]
             if best.resumption and sum(item < math.inf for item in ends_s) > 1:
                 self._comparisons.add(None)  # `end_s` is that of a shared uplink
@@ -332,6 +335,8 @@ class RevealUpload(RevealSender):
             self._has_allowance(item) and not item.sent_size for item in self._transfers.values()
         ):
             interval_s = _MAX_EARLY_INTERVAL_FACTOR * timing.MIN_PROBE_INTERVAL_S  # it is queued
+        if self._is_node_untested:  # the worker may not reach it, and gets no credit for the wait
+            interval_s = timing.MIN_PROBE_INTERVAL_S
         if len(self._transfers) > 1:
             interval_s = min(interval_s, _COMPARISON_INTERVAL_FACTOR * timing.MIN_PROBE_INTERVAL_S)
         slow_count = self._transfer_count - self._connection_error_count - 1
