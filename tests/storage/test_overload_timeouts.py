@@ -14,7 +14,7 @@ from hearthline.client.routes import RoutedRequest, RouteTable
 from hearthline.client.storage_transport import split_buffer
 from hearthline.protocol.records import Phase
 from hearthline.protocol.rounds.storage_health import StorageLags
-from hearthline.storage import copy_queues, transfers
+from hearthline.storage import balancing, copy_queues, transfers
 from hearthline.storage.copy_queues import NodeBacklog
 from hearthline.storage.transfers import TransferKind, TransferQueue
 from tests.storage.test_balancing import NAMES, create_balancer
@@ -80,7 +80,11 @@ def test_equal_backlogs_take_longer_on_a_slower_node(monkeypatch, interval_s, ex
     ("phase", "backlog_ms", "expected_s"),
     [(Phase.REVEAL, 400, 0), (Phase.REVEAL, 3500, 3), (Phase.SCORE, 3500, 0)],
 )
-def test_general_backlog_extends_the_timeouts_of_readers(phase, backlog_ms, expected_s):
+def test_general_backlog_extends_the_timeouts_of_readers(
+    monkeypatch, phase, backlog_ms, expected_s
+):
+    monkeypatch.setattr(balancing, "time", SimpleNamespace(monotonic=float))
+
     async def read_header():
         (balancer := create_balancer({}))._context.status.phase = phase
         balancer.record_lags(StorageLags(dict.fromkeys(NAMES, backlog_ms), {}))
