@@ -254,3 +254,14 @@ def test_only_a_lasting_higher_rate_refutes_a_capacity(burst_ms, is_kept):
     node.run_until(node.now_ms + burst_ms, FULL_RATE * 7 // 10)
     node.run_until(node.now_ms + 30_000, FULL_RATE * 3 // 10)
     assert node.allowances.is_link_full is is_kept
+
+
+def test_outage_of_the_log_is_not_credited_as_a_cut():
+    """The node reconnects 1.5 s after the log's return."""
+    (node := Node(SEND_BY_MS)).run_until(DEADLINE_MS - 1500, FULL_RATE // 20, FULL_RATE)
+    stop_ms = node.now_ms
+    node.run_until(stop_ms + 2000)
+    node.run_until(stop_ms + 20_000, has_log=False)
+    node.finish_upload()
+    node.allowances.record_cut(stop_ms, node.now_ms, uptime_ms=1500)
+    assert node.allowances.get_stamp_ms(KEY, node.now_ms) > DEADLINE_MS

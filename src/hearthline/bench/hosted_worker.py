@@ -26,6 +26,7 @@ from hearthline.bench.tampering import SubmissionPlan
 from hearthline.bench.timing import MAX_LATENESS_S
 from hearthline.bench.watcher import PoolWatcher
 from hearthline.bench.workers.behavior import ROTATING_BEHAVIORS
+from hearthline.client.concurrency import run_with_timeout
 from hearthline.client.failover import cancel_task
 from hearthline.client.home import HomeClient
 from hearthline.client.reservations import reserve_slot
@@ -222,7 +223,7 @@ class HostedWorker:
         if (delay_s := end_s - rng.uniform(*_STATUS_LEAD_RANGE_S) - time.monotonic()) > 0:
             await asyncio.sleep(delay_s)
             with suppress(TimeoutError):
-                await asyncio.wait_for(self.home.get_status(), end_s - time.monotonic())
+                await run_with_timeout(self.home.get_status(), end_s - time.monotonic())
         await asyncio.sleep(end_s - time.monotonic())
 
     async def _fetch_next_opening(self, opening: RoundOpening) -> int | None:
@@ -250,7 +251,7 @@ class HostedWorker:
             await lateness
             # A silent node never answers, and the key must not miss the next round for it.
             with suppress(RefusedError, aiohttp.ClientError, TimeoutError):
-                return await asyncio.wait_for(request, NODE_TIMEOUT_S)
+                return await run_with_timeout(request, NODE_TIMEOUT_S)
         finally:
             cancel_task(request)
         # This upload learns the final outcome.

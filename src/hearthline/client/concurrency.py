@@ -7,6 +7,8 @@ from typing import TypeVar
 
 ItemT = TypeVar("ItemT")
 
+_Result = TypeVar("_Result")
+
 
 class Notifier:
     """Wakes the tasks that wait for some state to change. Unlike a `Condition`, it has no lock."""
@@ -56,3 +58,9 @@ async def run_concurrently(
     async with open_task_group() as group:
         tasks = [group.create_task(process_items()) for _ in range(concurrency)]
     return all(task.result() for task in tasks)
+
+
+async def run_with_timeout(awaitable: Awaitable[_Result], timeout_s: float) -> _Result:
+    """Unlike `asyncio.wait_for` of Python 3.11, this never drops a cancellation of the caller."""
+    async with asyncio.timeout(timeout_s):
+        return await awaitable

@@ -11,6 +11,7 @@ import aiohttp
 from msgspec.json import Decoder
 from msgspec.structs import replace
 
+from hearthline.client.concurrency import run_with_timeout
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import REQUEST_ERRORS, cancel_task
 from hearthline.client.home_transport import HomeTransport
@@ -166,7 +167,7 @@ class HomeClient(HomeTransport):
         """A site that has recovered since the reservation would otherwise get no reveals."""
         if self._has_chosen_home and self._order.is_displaced:
             with contextlib.suppress(*REQUEST_ERRORS):
-                await asyncio.wait_for(self.get_status(), STALL_TIMEOUT_S)
+                await run_with_timeout(self.get_status(), STALL_TIMEOUT_S)
                 await self.choose_home()
 
     def create_upload(self, message: Signed[Reveal], data: Buffer) -> RevealUpload:

@@ -12,6 +12,7 @@ from typing import Any, TypeVar
 import aiohttp
 import msgspec
 
+from hearthline.client.concurrency import run_with_timeout
 from hearthline.client.connector import keep_connections
 from hearthline.client.coordinator import CoordinatorClient
 from hearthline.client.failover import (
@@ -251,7 +252,7 @@ class HomeTransport:
         Storage works without the log, so a slow answer is adopted in the background.
         """
         if (previous := self._refresh) is None or previous.done():
-            request = asyncio.wait_for(self._ask_coordinator(), REQUEST_TIMEOUT_S)
+            request = run_with_timeout(self._ask_coordinator(), REQUEST_TIMEOUT_S)
             self._refresh = asyncio.create_task(request)
             self._refresh.add_done_callback(cancel_task)
         assert self._refresh is not None

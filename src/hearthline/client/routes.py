@@ -14,6 +14,7 @@ from collections import defaultdict
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass, field
 
+from hearthline.client.concurrency import run_with_timeout
 from hearthline.client.failover import REQUEST_ERRORS, NodeHealth, cancel_task
 from hearthline.client.retries import SYSTEM_RANDOM
 from hearthline.timing import (
@@ -174,7 +175,7 @@ class RouteTable:
 
         async def probe_relay(index: int, url: str) -> str:
             await asyncio.sleep(index * delay_s)
-            await asyncio.wait_for(self._send_probe(name, url), RESEND_TIMEOUT_S)
+            await run_with_timeout(self._send_probe(name, url), RESEND_TIMEOUT_S)
             return url
 
         urls = self.list_relay_urls()

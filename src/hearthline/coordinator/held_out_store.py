@@ -12,6 +12,7 @@ import msgspec
 from blake3 import blake3
 from msgspec import Raw
 
+from hearthline.client.concurrency import run_with_timeout
 from hearthline.client.log_archive import ArchiveWriter
 from hearthline.client.private_files import read_held_out_parts
 from hearthline.coordinator.concurrency import StallDetector, TaskCache
@@ -67,7 +68,7 @@ class HeldOutStore:
         """Durably store the content of `stream` if it matches `digest`."""
 
         async def read_chunks() -> AsyncIterator[bytes]:
-            while chunk := await asyncio.wait_for(stream.readany(), ABANDON_TIMEOUT_S):
+            while chunk := await run_with_timeout(stream.readany(), ABANDON_TIMEOUT_S):
                 yield chunk
 
         await self._store_chunks(digest, read_chunks())

@@ -195,10 +195,11 @@ class UploadAllowances:
         clock.idle_ms = clock.stall_ms = 0.0
         self._settle_time(clock)
 
-    def record_cut(self, start_ms: int, end_ms: int) -> None:
+    def record_cut(self, start_ms: int, end_ms: int, uptime_ms: float = math.inf) -> None:
         """Credit a cut or pause of this node, while the log ran, to uploads that stopped with it.
 
-        A delayed upload may have been in a retransmission backoff, and may have ended since.
+        The log ran for `uptime_ms` of that time. A delayed upload may have been in a retransmission
+        backoff, and may have ended since.
         """
         for key, clock in self._clocks.items():
             has_resumed = clock.gap_ms[1] > start_ms
@@ -209,7 +210,8 @@ class UploadAllowances:
                 and -MIN_DELAY_MS - backoff_ms <= first_ms - start_ms <= MIN_DELAY_MS
                 and clock.wait_start_ms is None
             ):
-                clock.delay_ms += max(0, min(last_ms, end_ms) - max(first_ms, start_ms))
+                duration_ms = min(last_ms, end_ms) - max(first_ms, start_ms)
+                clock.delay_ms += max(0, min(duration_ms, uptime_ms))
 
     def claim_start(self, key: UploadKey, start: UploadStart) -> bool:
         """Return whether `start`, from another node, would add to the allowance of `key`.

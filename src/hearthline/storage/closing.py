@@ -218,7 +218,7 @@ class HeartbeatPlanner:
         # Only a worker shows that it was not.
         missed_ms = uptime_ms - previous.uptime_ms
         if missed_ms - (self._busy_ms - previous.busy_ms) > MIN_DELAY_MS:
-            self.allowances.record_cut(previous.pool_ms, pool_ms)
+            self.allowances.record_cut(previous.pool_ms, pool_ms, missed_ms)
         had_log_gap = missed_ms < pool_ms - previous.pool_ms
         timeout_ms = parameters.storage_timeout_ms + had_log_gap * parameters.failover_ms
         if not silences or missed_ms - (self._busy_ms - previous.busy_ms) <= timeout_ms:

@@ -11,7 +11,7 @@ from aiohttp import web
 from yarl import URL
 
 from hearthline import service
-from hearthline.client.concurrency import Notifier
+from hearthline.client.concurrency import Notifier, run_with_timeout
 from hearthline.client.log_archive import (
     ARCHIVE_SIGNATURE_HEADER,
     LOG_ARCHIVE_PATH,
@@ -234,7 +234,7 @@ def _read_name(request: web.Request) -> ObjectName:
 async def _read_body(request: web.Request) -> bytes:
     chunks = []
     try:
-        while chunk := await asyncio.wait_for(request.content.readany(), ABANDON_TIMEOUT_S):
+        while chunk := await run_with_timeout(request.content.readany(), ABANDON_TIMEOUT_S):
             chunks.append(chunk)
     except (OSError, web.RequestPayloadError) as error:
         raise RefusedError(ErrorCode.REQUEST_TIMEOUT, "the body is incomplete") from error

@@ -6,6 +6,7 @@ import logging
 from collections.abc import Collection
 from pathlib import Path
 
+from hearthline.client.concurrency import run_with_timeout
 from hearthline.client.failover import (
     REQUEST_ERRORS,
     FailoverOperation,
@@ -129,11 +130,11 @@ class ReachabilityMonitor:
             if planner.needs_peer_answer and self._context.is_member:
                 with contextlib.suppress(RefusedError, TimeoutError):
                     probe = probe_remote_peer(self._context)
-                    planner.record_peer_answer(await asyncio.wait_for(probe, RESEND_TIMEOUT_S))
+                    planner.record_peer_answer(await run_with_timeout(probe, RESEND_TIMEOUT_S))
 
     async def _is_reachable(self, timeout_ms: int) -> bool:
         with contextlib.suppress(TimeoutError):
-            await asyncio.wait_for(self._wait_for_response(), timeout_ms / 1000)
+            await run_with_timeout(self._wait_for_response(), timeout_ms / 1000)
             return True
         return False
 

@@ -15,7 +15,7 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
-from hearthline.client.concurrency import open_task_group
+from hearthline.client.concurrency import open_task_group, run_with_timeout
 from hearthline.coordinator.replication import membership, recovery
 from hearthline.coordinator.replication.etcd_log import MAX_ELECTION_TIMEOUT_COUNT, EtcdLog
 from hearthline.coordinator.replication.etcd_process import QUOTA_SIZE, EtcdLauncher
@@ -298,7 +298,7 @@ class MemberSupervisor:
                 with suppress(ProcessLookupError):
                     os.kill(process.pid, signal.SIGSTOP)
                     with suppress(TimeoutError):
-                        await asyncio.wait_for(self._wait_for_successor(), pause_s)
+                        await run_with_timeout(self._wait_for_successor(), pause_s)
                     os.kill(process.pid, signal.SIGCONT)
                 await asyncio.sleep(2 * self._election_s)  # until it has learned of its successor
                 pause_count = min(pause_count + 1, _MAX_BACKOFF_EXPONENT)
