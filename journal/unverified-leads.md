@@ -4,6 +4,9 @@ Testers who did not write the code noted these during the work on version 6. Non
 
 ## Seen once
 
+- With one storage node on an uplink of 40 Mbit/s, its copies were abandoned after 11 s again and again. In 2 of 6 rounds, clients that never retry lost 19 and 28 of 34 complete, timely reveals.
+- After a node had lagged, about a quarter of the updates stayed in both copysets, with six copies.
+- `wait_for_mean` has no end at a home whose status is frozen.
 - Overload (102 uploads on three links of 10 MB/s) and a node's 5 s pause after the deadline lost one timely reveal, in one of two runs.
 - 72 uploads of 1.1 MB on three links of 1 MB/s need 80 s with copies. They took 156 s with the rate declared. With the default rate, 45 had no receipt after 200 s.
 - After a storage host was cut off for 4 s in a merge, 13 of 24 vetted workers reserved late in the next round.

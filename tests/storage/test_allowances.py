@@ -265,3 +265,26 @@ def test_outage_of_the_log_is_not_credited_as_a_cut():
     node.finish_upload()
     node.allowances.record_cut(stop_ms, node.now_ms, uptime_ms=1500)
     assert node.allowances.get_stamp_ms(KEY, node.now_ms) > DEADLINE_MS
+
+
+@pytest.mark.parametrize(("outage_ms", "is_timely"), [(12_000, False), (2000, True)])
+def test_allowance_runs_while_the_pool_time_stands_still(outage_ms, is_timely):
+    """A restart of the only coordinator sets the node's estimate of that time back."""
+    node = Node(SEND_BY_MS - 4000)
+    node.allowances.start_wait(KEY, node.now_ms, has_asked=True)
+    node.run_until(SEND_BY_MS)
+    node.allowances.finish_wait(KEY, node.now_ms)
+    node.run_until(DEADLINE_MS, 1000)
+    node.run_until(DEADLINE_MS + outage_ms, 1000, has_log=False)
+    node.now_ms = DEADLINE_MS
+    node.run_until(DEADLINE_MS + 500, 1000)
+    assert node.finish_upload() is is_timely
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="pause-credits-withheld-bytes")
+def test_sender_that_stops_trickling_when_its_node_is_paused_is_late():
+    (node := Node(SEND_BY_MS)).run_until(DEADLINE_MS - 1500, 10)
+    pause_ms, node.now_ms = node.now_ms, node.now_ms + 14_000
+    node.allowances.record_cut(pause_ms, node.now_ms, uptime_ms=14_000)
+    node.run_until(node.now_ms + 100)
+    assert not node.finish_upload()

@@ -283,6 +283,10 @@ class UploadAllowances:
         self, tick: UploadTick, now_ms: int, deadline_ms: int, parameters: Parameters
     ) -> None:
         """Account for the time since the previous tick."""
+        if (stopped_ms := self._now_ms - now_ms) >= MIN_DELAY_MS:
+            for clock in self._clocks.values():  # the pool time stood still, but no sender did
+                clock.delay_ms = max(0.0, clock.delay_ms - stopped_ms)
+                clock.link_ms = min(clock.link_ms, clock.delay_ms)
         elapsed_ms, self._now_ms = max(0, now_ms - self._now_ms), now_ms
         self._deadline_ms, self._grace_ms, self._parameters = deadline_ms, tick.grace_ms, parameters
         self._has_log, self._log_ms = tick.has_log, now_ms if tick.has_log else self._log_ms
