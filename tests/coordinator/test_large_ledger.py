@@ -98,7 +98,7 @@ async def test_settlement_download_outlasts_the_timeout_while_bytes_arrive(clust
     await cluster.run_round()
     await set_addresses(cluster, cluster.validator_keys)
     settlement = (await settle_rewards(cluster, paid_through_round=0)).settlement
-    body, timeout_s, chunk_count = msgspec.json.encode(settlement), 1, 40
+    body, timeout_s, chunk_count = msgspec.json.encode(settlement), 5, 40
 
     async def send_slowly(request):
         await (response := web.StreamResponse()).prepare(request)

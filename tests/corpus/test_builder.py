@@ -1,4 +1,5 @@
 import itertools
+import random
 import tempfile
 from types import SimpleNamespace
 
@@ -17,7 +18,7 @@ from hearthline.pool.segments import (
     write_segment_record,
 )
 from hearthline.protocol.errors import HearthlineError
-from hearthline.protocol.tokens import split_tokens
+from hearthline.protocol.tokens import UNSCORED_FLAG, split_tokens
 from tests.support.corpus import (
     CHAT_TEMPLATE,
     SegmentStore,
@@ -359,3 +360,14 @@ def test_new_texts_in_public_templates_are_added(store):
     for texts in (TEXTS, NEW_TEXTS):
         store.add_texts([f"{templates[index]} {text}" for index, text in enumerate(texts)])
         assert store.report.document_count == len(texts)
+
+
+def test_public_answer_that_spans_two_blocks_is_not_held_out(tmp_path):
+    rng, store = random.Random(1), SegmentStore(tmp_path, sequence_length=192)
+    words = ["".join(rng.choices("etaoinshrdlu", k=rng.randint(3, 7))) for _ in range(5000)]
+    pairs = [[" ".join(rng.choices(words, k=count)) for count in (10, 12)] for _ in range(4000)]
+    first = store.add_records([{"text": answer} for _, answer in pairs[:3000]]).segment
+    second = store.add_records([{"prompt": a, "completion": b} for a, b in pairs]).segment
+    public = np.asarray(store.read_training(first)).tobytes()
+    answers = [row[row < UNSCORED_FLAG].tobytes() for row in store.read_held_out(second)]
+    assert len(answers) > 300 and not any(answer in public for answer in answers)

@@ -9,7 +9,6 @@ from msgspec.structs import replace
 from devtools.pay_study import HONEST_WORK, PayStudy, Work
 from devtools.simulation import world
 from hearthline.protocol import entries
-from hearthline.protocol.ledger.refunds import FLOOD_SCORE
 from hearthline.protocol.ledger.suspects import FAILED_AUDIT_COST
 from hearthline.protocol.scoring.decisions import DeferralReason, NoWeightReason
 from hearthline.protocol.training.procedure import TrainingConfig
@@ -126,7 +125,7 @@ def test_claims_of_sybils_cost_no_pay_and_take_only_their_share_of_the_audits():
         for audit in record.body.audits
         if audit.target.round_number < record.header.round_number
     )
-    assert 0 < results[False] <= FLOOD_SCORE + results[True] // FAILED_AUDIT_COST
+    assert 0 < results[False] <= 4 + results[True] // FAILED_AUDIT_COST
     check_money(study)
     study.run_remaining_audits()
     assert +study.vested_amounts == pytest.approx(sum_earned(control.records), abs=20)

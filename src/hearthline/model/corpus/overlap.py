@@ -145,6 +145,7 @@ class OverlapFinder:
         counts = np.diff(starts, append=len(documents))
         is_distinctive = counts.repeat(counts) <= limits[documents]
 
+        public = self._overlap_blocks(public)
         public_counts = _count_found(index, public, partial(self._sample_ngrams, stride))
         is_public = (public_counts > 0).repeat(counts)
         if counts_rare_passages is not None:
@@ -179,6 +180,7 @@ class OverlapFinder:
         if not len(documents):
             return np.zeros(len(mask))
         counts = np.diff(starts, append=len(documents))
+        public = self._overlap_blocks(public)
         public_counts = _count_found(index, public, partial(self._sample_ngrams, stride))
         is_counted = ((counts <= max_count) & (public_counts <= MAX_COPY_COUNT)).repeat(counts)
         is_public = is_counted & (public_counts > 0).repeat(counts)
@@ -305,8 +307,16 @@ class OverlapFinder:
             hashes = np.sort(hashes[held_out_filter.find_candidates(hashes)])
             return hashes[_mark_first(hashes)]
 
-        for hashes in _map_in_threads(filter_block, public):
+        for hashes in _map_in_threads(filter_block, self._overlap_blocks(public)):
             file.write(hashes.data)
+
+    def _overlap_blocks(self, blocks: Iterator[Block]) -> Iterator[Block]:
+        """Start each block with the end of the previous one, so that no n-gram is between them."""
+        tail = np.empty(0, np.int32)
+        for block in blocks:
+            tokens = np.concatenate([tail, block.tokens])
+            tail = tokens[1 - self._ngram_length :]
+            yield Block(tokens, np.array([len(tokens)], np.int32), np.arange(1))
 
     def _hash_ngrams(self, block: Block) -> Hashes:
         """Return the hash of the n-gram at each position, by repeatedly doubling its length."""
