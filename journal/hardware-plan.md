@@ -108,3 +108,5 @@ The formula was 25%, 45% and 84% too low on [release 0.5.0's runs](scale-runs.md
 | `many-workers` | 14.8 | 31.4 | 25.5 with 0.5.0, whose queue was at the coordinators and not at storage |
 
 These constants were committed before the final runs of version 6, which are their test.
+The storm's first client took 6.3, 5.4 and 4.9 s, so the prediction of 6.5 s was 20% above the median. The quarter took 7.0 s against 7.4, and 10.6 s with a lost site, for which there is no term.
+Of the storm's ten loads, seven were within 30%. Links were at +33%, validators' cores at +52% and storage's memory at -37%.

@@ -200,3 +200,40 @@ It ran at d9a98e98 on worse machines: the hypervisor withheld 14-19% around the 
 
 **Questions.** Does the storm reach 6 s, with the seal within 1.5? Only 99 machines have the slowest one that sets its time, and only 400 validators its step vote. And does a lost site add at most 5 s to the quarter, now that those three faults are fixed?
 Both run side by side, each with three rounds and through `verify`. The storm keeps the commit window of 480 s that it had for 0.5.0.
+
+They ran at 8051cf2c, the quarter with a commit window of 400 s. The hypervisor withheld 2-9% of the storm's CPU time after the deadline, about as in 0.5.0's runs, but the machines were others. Each ran once.
+
+| Ends at, s | Seal | Scores | Mean | Finality | 50%, 99% and all of the connected workers | Refused | 99% with 0.5.0 |
+|---|---|---|---|---|---|---|---|
+| Storm, round 1 | 2.1 | 3.5 | 4.1 | 5.6 | 6.4, **7.1**, 9.2 | 3 | 10.5 |
+| Round 2, with the silent crash | 1.6 | 2.3 | 2.9 | 4.2 | 5.3, **5.9**, 9.1 | 27, at the failed host | 12.3 |
+| Round 3 | 1.1 | 2.4 | 2.4 | 3.7 | 5.0, **5.4**, 7.3 | 0 | 13.3 |
+| Quarter, no fault | 2.3 | 3.1 | 4.0 | 6.5 | 7.0, **7.4**, 7.9 | 1 | 6.3 |
+| A site's servers are killed 10 s before the deadline | 5.7 | 6.7 | 7.5 | 9.9 | 10.6, **11.1**, 12.9 | 0 | 25.0 |
+| A site is cut off for 90 s, from 16 s before it | 1.1 | 1.9 | 2.2 | 5.0 | 5.6, **5.9**, 7.1 | 0 | 47.3 |
+
+**The storm misses its goal in round 1, and a lost site meets its goal,** with 3.7 s over the control. The cut round is faster than the control, because a third of the workers cannot send.
+The quarter's control is slower than 0.5.0's one run, whose seal came at 0.9 s; at 5f9651c1 it took 10.6 s. All refused reveals of connected workers began in the last 2 s.
+
+All six rounds passed `verify`. The checks reported [pending pay for buried poison](bugs/buried-poison-earns-pending-pay.md) in both runs, and the reveals of the workers inside the cut site, which could reach no write quorum.
+One machine of that site had not ended its share 3.5 minutes after the cut, although its `verify` had; I did not find out why.
+
+### Where the storm's worst round went
+
+The limit is 3 s: a second for the last reveals and their scores, and [two after the mean](after-the-seal.md).
+
+| Phase | Machines: 50%, 90%, last, s | A task: typical, slowest 1%, s | The mean machine meanwhile | Why the last were last |
+|---|---|---|---|---|
+| Reveals are answered | 1.3, 1.9, 2.4 | 0.50, 2.12 | CPU 61-76%, 50 MB/s, disk 1-2% | All waited for one node, which had also attracted referrals. |
+| Scores | 2.7, 3.3, 6.2 | 0.56, 1.54 | CPU 50%, 21 MB/s | The last wave opens at the seal. Nobody waited for the last report. |
+| Leaf and range sums | 2.9, 3.7, 3.7 | 0.39-0.53, 1.9-2.7 | CPU 23%, 9 MB/s: waiting | Dependent hops between sites |
+| Join and relay | 4.5, 4.7, 4.9 | 0.29, 0.76 | | |
+| Step vote | 5.2, 5.6, 5.6 | 0.91, 1.48 | CPU 73%, of which the tunnel has a core; 135 MB/s | It shares the cores with the downloads. |
+| Workers hold the model | 6.7, 7.8, 9.2 | 6.4, 7.1 | | Their own machines were 92-97% busy, and sent 150-184 MB/s. |
+
+### What stands in the way
+
+1. **A node that falls behind in the last second.** Backlogs take about a second to reach the peers, so it keeps its work, and can attract more: three reveals that were referred to it were late. Each second of the seal is one of the result.
+2. **From the seal to 99% takes 4.2-5.0 s.** Scores, sums and the join take 1.2-1.9 s, on idle machines. The vote takes 1.3-1.5 s, and results and downloads 1.6-1.7 s. So 6 s needs a seal by about 1.5 s, which one round of three had.
+3. **A killed site saturates the survivors.** Their slowest reveals waited 3 s in a queue. TLS still runs on [a storage node's loop](storage-gil.md).
+4. **`real-size` and `many-workers` were not run,** so it is not shown at full size that they lose no timely reveal.

@@ -4,6 +4,7 @@ Testers who did not write the code noted these during the work on version 6. Non
 
 ## Seen once
 
+- After a site had been cut off for 90 s, one of its `bench` machines had not ended its share 3.5 minutes later.
 - With one storage node on an uplink of 40 Mbit/s, its copies were abandoned after 11 s again and again. In 2 of 6 rounds, clients that never retry lost 19 and 28 of 34 complete, timely reveals.
 - After a node had lagged, about a quarter of the updates stayed in both copysets, with six copies.
 - `wait_for_mean` has no end at a home whose status is frozen.

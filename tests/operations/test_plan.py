@@ -166,7 +166,7 @@ def test_false_weight_covers_the_simulated_attack_with_short_shards():
 
 
 def test_plan_states_its_measured_error():
-    assert "1.7 times as long" in " ".join(invoke_command("plan").stdout.split())
+    assert "1.5 times as long" in " ".join(invoke_command("plan").stdout.split())
 
 
 @pytest.mark.parametrize(("validator_count", "options"), [(3, []), (20, ["--set=max_workers=200"])])

@@ -192,8 +192,8 @@ def _print_details(plan: "Plan", parameters: "Parameters", expected_worker_count
                 f"deadline; {rounds_per_day:,.0f} per day"
             ),
             "Accuracy": (
-                "in large runs, the first client waited up to 1.7 times as long as this predicts, "
-                "and 5 times on too few machines; loads were off by up to a factor of 4"
+                "in large runs, the first client waited up to 1.5 times as long as this predicts; "
+                "loads were off by up to a factor of 4"
             ),
             "Capacity": (
                 f"{plan.capacity:,} workers, of which {plan.newcomer_capacity:,} per round may be "
